@@ -76,8 +76,7 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
                         key -> getPartitionIndex(key, servers.size()) == index,
                         () -> encodeConfirmedMarkers(generationNonce.get())))
                 .toList();
-        nodeMarking = new Precondition(
-                () -> marking.start().thenCompose(ignored -> applyToMarkers(ServerMarker::createIfAbsent)));
+        nodeMarking = new Precondition(() -> marking.start().thenCompose(ignored -> createMarkers()));
         this.partitions = IntStream.range(0, servers.size())
                 .mapToObj(index -> wrapServer(servers.get(index), serverMarkers.get(index), () -> check.apply(index)))
                 .toList();
@@ -151,6 +150,24 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
     /** Verifies the partitions and marks them as one store, as the first write does. Another call continues after a failure. */
     public CompletableFuture<Void> markPartitions() {
         return CompletableFuture.allOf(marking.start());
+    }
+
+    /**
+     * Makes this process check a marker of its own after each write (R30), as a node does from its first write on. It does not mark
+     * the partitions, and {@link #close} deletes the markers. Another call continues after a failure.
+     */
+    public CompletableFuture<Void> createMarkers() {
+        return applyToMarkers(ServerMarker::createIfAbsent);
+    }
+
+    /** Returns how often this process has read its markers. */
+    public long countMarkerReads() {
+        return serverMarkers.stream().mapToLong(ServerMarker::getReadCount).sum();
+    }
+
+    /** Returns how often this process has written its markers. */
+    public long countMarkerWrites() {
+        return serverMarkers.stream().mapToLong(ServerMarker::getWriteCount).sum();
     }
 
     /** Returns the number of servers behind {@code store}. */

@@ -1,5 +1,6 @@
 package io.varve.storage;
 
+import io.varve.storage.MarkerReader.Copy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,14 +8,19 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R30: an object that only this process writes, on one server. It gets a new key each second, so an empty server and an
- * old copy of this one both lack it. Thread-safe.
+ * R30: an object that only this process writes, on one server. It gets new keys each second, so an empty server and an
+ * old copy of this one both lack it. A store can be slow for one key, so the marker has two copies, and either confirms a reply.
+ *
+ * <p>Invariant: both current copies are on the server that had the previous marker. For example, a rotation writes the keys 2 and 3
+ * and then finds key 1, all on one connection. Only then do checks read key 3, and the keys 0 and 1 are deleted. Thread-safe.
  */
 final class ServerMarker {
     static final String DIRECTORY = "probe/";
@@ -22,31 +28,37 @@ final class ServerMarker {
 
     private static final long ROTATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A store can be slow for one key. A read that outlasts a whole interval starts a listing. */
+    /** A read that outlasts a whole interval starts a read of the other copy. */
     private static final long HEDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ObjectStore server;
     private final Predicate<String> isKeyOfServer;
     private final Supplier<ByteBuffer> content;
     private final String prefix = KEY_PREFIX + UUID.randomUUID() + "/";
+    private final MarkerReader reader = new MarkerReader();
+    private final LongAdder writeCount = new LongAdder();
 
-    /** Null until the first marker is confirmed, and after the last is deleted. */
-    private volatile @Nullable String currentKey;
-
-    /** A marker whose read a listing has overtaken. Checks list it instead. */
-    private volatile @Nullable String slowKey;
+    /** Null until the first marker is confirmed, and after the last is deleted. Written while holding this. */
+    private volatile @Nullable Copies current;
 
     // Guarded by this.
     private final List<String> writtenKeys = new ArrayList<>();
     private final List<PendingRead> recentReads = new ArrayList<>();
-    private @Nullable String nextKey;
+    private final List<String> nextKeys = new ArrayList<>();
     private long keyNumber;
 
     private boolean isHedgeScheduled;
     private boolean isClosed;
     private boolean isDeleted;
 
-    private record PendingRead(String key, boolean needsOwnConnection, CompletableFuture<Boolean> isPresent) {}
+    /** Checks read {@code preferred}. */
+    private record Copies(Copy preferred, Copy spare) {
+        boolean containsKey(String key) {
+            return preferred.key().equals(key) || spare.key().equals(key);
+        }
+    }
+
+    private record PendingRead(Copies copies, boolean needsOwnConnection, CompletableFuture<Boolean> isPresent) {}
 
     ServerMarker(ObjectStore server, Predicate<String> isKeyOfServer, Supplier<ByteBuffer> content) {
         this.content = content;
@@ -55,11 +67,19 @@ final class ServerMarker {
     }
 
     boolean exists() {
-        return currentKey != null;
+        return current != null;
     }
 
     Optional<String> findConfirmedKey() {
-        return Optional.ofNullable(currentKey);
+        return Optional.ofNullable(current).map(copies -> copies.preferred().key());
+    }
+
+    long getReadCount() {
+        return reader.getReadCount();
+    }
+
+    long getWriteCount() {
+        return writeCount.sum();
     }
 
     CompletableFuture<Void> createIfAbsent() {
@@ -75,42 +95,44 @@ final class ServerMarker {
                 .thenCompose(reply -> needsCheck.test(reply)
                         ? checkMarker(connection).thenApply(ignored -> reply)
                         : CompletableFuture.completedFuture(reply));
-        return exists() && server instanceof ConnectionAffinity affinity
+        return exists() ? runOnOneConnection(requests) : requests.apply(server);
+    }
+
+    private <T> CompletableFuture<T> runOnOneConnection(Function<ObjectStore, CompletableFuture<T>> requests) {
+        return server instanceof ConnectionAffinity affinity
                 ? affinity.runOnOneConnection(requests)
                 : requests.apply(server);
     }
 
     CompletableFuture<Void> checkMarker(ObjectStore connection) {
-        String key = currentKey;
-        if (key == null) {
+        Copies copies = current;
+        if (copies == null) {
             return CompletableFuture.allOf();
         }
-        CompletableFuture<Boolean> isPresent;
-        if (key.equals(slowKey)) {
-            isPresent = connection
-                    .list(prefix, null)
-                    .handle((page, failure) -> failure == null && containsKey(page, key))
-                    // A failed listing, or the first page of a longer one, proves no absence.
-                    .thenCompose(isListed ->
-                            isListed ? CompletableFuture.completedFuture(true) : readMarker(connection, key));
-        } else {
-            isPresent = readMarker(connection, key);
-            addRead(new PendingRead(key, !connection.equals(server), isPresent));
-        }
+        String key = copies.preferred().key();
+        CompletableFuture<Boolean> isPresent = reader.findCopy(connection, copies.preferred());
+        addRead(new PendingRead(copies, !connection.equals(server), isPresent));
         return isPresent.thenCompose(isFound -> {
             if (isFound) {
                 return CompletableFuture.allOf();
             }
             // A rotation may have deleted the key during the read.
-            return key.equals(currentKey) || !exists()
-                    ? CompletableFuture.failedFuture(new VerifiedServer.ReplacedServerException(key))
-                    : checkMarker(connection);
+            if (!isCurrentKey(key) && exists()) {
+                return checkMarker(connection);
+            }
+            reader.disableHead();
+            return CompletableFuture.failedFuture(new VerifiedServer.ReplacedServerException(key));
         });
+    }
+
+    private boolean isCurrentKey(String key) {
+        Copies copies = current;
+        return copies != null && copies.containsKey(key);
     }
 
     synchronized void stopRotation() {
         isClosed = true;
-        currentKey = null;
+        current = null;
     }
 
     CompletableFuture<Void> deleteMarker() {
@@ -136,40 +158,50 @@ final class ServerMarker {
     private synchronized void finishRotation(@Nullable Throwable failure) {
         boolean wasMissing = failure != null && failure.getCause() instanceof VerifiedServer.ReplacedServerException;
         if (wasMissing) {
-            // The other server may have that key now.
-            nextKey = null;
+            // The other server may have those keys now.
+            nextKeys.clear();
         }
         scheduleRotation(wasMissing);
     }
 
-    /** The previous marker proves that the new one is on the same server. A failed condition means that an earlier attempt applied. */
+    /** The previous marker proves that the new one is on the same server. */
     private CompletableFuture<Void> writeNextMarker() {
-        String key = selectNextKey();
-        return sendVerified(
-                        connection -> connection.putIfAbsent(key, content.get()),
-                        result -> !(result instanceof WriteResult.Unknown))
-                .thenAccept(result -> {
-                    if (result instanceof WriteResult.Unknown unknown) {
-                        throw unknown.toException();
-                    }
-                    setCurrentKey(key);
+        List<String> keys = selectNextKeys();
+        return runOnOneConnection(connection -> writeCopy(connection, keys.get(0))
+                        .thenCompose(spare ->
+                                writeCopy(connection, keys.get(1)).thenApply(preferred -> new Copies(preferred, spare)))
+                        .thenCompose(copies -> checkMarker(connection).thenApply(ignored -> copies)))
+                .thenAccept(copies -> {
+                    setCurrentCopies(copies);
+                    reader.probeHead(server, copies.preferred());
                 });
     }
 
-    private synchronized String selectNextKey() {
-        while (nextKey == null) {
+    /** A failed condition means that an earlier attempt applied. */
+    private CompletableFuture<Copy> writeCopy(ObjectStore connection, String key) {
+        writeCount.increment();
+        return connection.putIfAbsent(key, content.get()).thenApply(result -> {
+            if (result instanceof WriteResult.Unknown unknown) {
+                throw unknown.toException();
+            }
+            return new Copy(key, result instanceof WriteResult.Applied applied ? applied.token() : null);
+        });
+    }
+
+    private synchronized List<String> selectNextKeys() {
+        while (nextKeys.size() < 2) {
             String key = prefix + keyNumber++;
             if (isKeyOfServer.test(key)) {
-                nextKey = key;
+                nextKeys.add(key);
                 writtenKeys.add(key);
             }
         }
-        return nextKey;
+        return List.copyOf(nextKeys);
     }
 
-    private synchronized void setCurrentKey(String key) {
-        nextKey = null;
-        currentKey = isClosed ? null : key;
+    private synchronized void setCurrentCopies(Copies copies) {
+        nextKeys.clear();
+        current = isClosed ? null : copies;
     }
 
     private CompletableFuture<Void> deleteObsoleteKeys() {
@@ -186,7 +218,7 @@ final class ServerMarker {
 
     private synchronized List<String> findObsoleteKeys() {
         return writtenKeys.stream()
-                .filter(key -> isDeleted || !(isClosed || key.equals(currentKey) || key.equals(nextKey)))
+                .filter(key -> isDeleted || !(isClosed || isCurrentKey(key) || nextKeys.contains(key)))
                 .limit(ObjectStore.MAX_DELETE_KEYS)
                 .toList();
     }
@@ -211,31 +243,32 @@ final class ServerMarker {
         }
     }
 
+    /** Sends one request for all slow reads of a copy. */
     private void hedgeReads(List<PendingRead> reads) {
-        if (reads.stream().anyMatch(read -> !read.isPresent().isDone())) {
-            server.list(prefix, null)
-                    .thenAccept(page -> reads.stream()
-                            .filter(read -> !read.isPresent().isDone())
-                            .forEach(read -> finishSlowRead(read, containsKey(page, read.key()))));
+        reads.stream()
+                .filter(read -> !read.isPresent().isDone())
+                .collect(Collectors.groupingBy(PendingRead::copies))
+                .forEach((copies, slowReads) -> reader.findCopy(server, copies.spare())
+                        .thenAccept(isSpareFound -> slowReads.stream()
+                                .filter(read -> !read.isPresent().isDone())
+                                .forEach(read -> finishSlowRead(read, isSpareFound))));
+    }
+
+    private void finishSlowRead(PendingRead read, boolean isSpareFound) {
+        if (isSpareFound) {
+            preferSpare(read.copies());
+        }
+        // The hedge may have reached another server than a write has.
+        if (!read.needsOwnConnection()
+                && (isSpareFound || !isCurrentKey(read.copies().spare().key()))) {
+            read.isPresent().complete(isSpareFound);
         }
     }
 
-    private void finishSlowRead(PendingRead read, boolean isListed) {
-        if (isListed) {
-            slowKey = read.key();
+    private synchronized void preferSpare(Copies copies) {
+        if (copies.equals(current)) {
+            current = new Copies(copies.spare(), copies.preferred());
         }
-        // The listing may have reached another server than a write has.
-        if (!read.needsOwnConnection() && (isListed || !read.key().equals(currentKey))) {
-            read.isPresent().complete(isListed);
-        }
-    }
-
-    private static CompletableFuture<Boolean> readMarker(ObjectStore connection, String key) {
-        return connection.get(key, ByteRange.all()).thenApply(stored -> stored.isPresent());
-    }
-
-    private static boolean containsKey(ListPage page, String key) {
-        return page.entries().stream().anyMatch(entry -> entry.key().equals(key));
     }
 
     private static void scheduleTask(long delayNanos, Runnable task) {

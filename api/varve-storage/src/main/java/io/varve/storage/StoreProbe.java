@@ -83,6 +83,9 @@ public final class StoreProbe {
         return store.putIfAbsent(key, createBody(0)).thenCompose(created -> {
             String token = requireApplied("putIfAbsent", key, created);
             return store.compareAndSwap(key, token, createBody(1)).thenCompose(swapped -> {
+                if (swapped instanceof WriteResult.ConditionFailed) {
+                    throw createRefusedTokenError(key, token);
+                }
                 requireApplied("compareAndSwap", key, swapped);
                 return verifyRefusals(store, key, token);
             });
@@ -188,6 +191,17 @@ public final class StoreProbe {
             return applied.token();
         }
         throw createInconclusiveError(operation, key, result);
+    }
+
+    /** Inconclusive, because a duplicate of the swap has the same result. */
+    private static StorageException createRefusedTokenError(String key, String token) {
+        return new StorageException(
+                "The store probe's compareAndSwap of " + key
+                        + " failed its condition, although the store had just returned"
+                        + " the token '" + token
+                        + "'. If this recurs, the server may refuse a quoted ETag in If-Match, which HTTP"
+                        + " requires, or a proxy may change ETags or repeat writes",
+                null);
     }
 
     private static StorageException createInconclusiveError(String operation, String key, WriteResult result) {

@@ -64,6 +64,20 @@ class StoreProbeTest {
     }
 
     @Test
+    void namesTheCausesIfAStoreRefusesItsOwnToken() {
+        ObjectStore store = new ForwardingObjectStore(new MemoryObjectStore()) {
+            @Override
+            public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+                return CompletableFuture.completedFuture(new WriteResult.ConditionFailed());
+            }
+        };
+        assertThatThrownBy(runProbe(store)::join)
+                .cause()
+                .isExactlyInstanceOf(StorageException.class)
+                .hasMessageContainingAll("quoted ETag in If-Match", "proxy");
+    }
+
+    @Test
     void findsItsKeysOnALaterPage() {
         ObjectStore store = new MemoryObjectStore();
         for (int index = 0; index < 2500; index++) {

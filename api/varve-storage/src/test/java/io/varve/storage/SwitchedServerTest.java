@@ -10,12 +10,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** R30: a gateway sends a node's requests to another server, without a pause or a new connection. */
 class SwitchedServerTest {
@@ -126,7 +126,7 @@ class SwitchedServerTest {
     }
 
     @Test
-    void listingOnAnotherConnectionConfirmsNoWrite() {
+    void hedgeOnAnotherConnectionConfirmsNoWrite() {
         Gateway slowEmptyServer = new Gateway(new MemoryObjectStore());
         slowEmptyServer.holdsMarkerReads = true;
         gateway.leasedConnection = slowEmptyServer;
@@ -181,21 +181,27 @@ class SwitchedServerTest {
 
     @Test
     void slowMarkerKeyStallsNoWrite() {
-        gateway.holdsMarkerReads = true;
+        gateway.holdsOneMarkerKey = true;
 
         assertThat(createObject("log/0")).isInstanceOf(WriteResult.Applied.class);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void formerlySlowMarkerIsReadIfItsListingFailsOrIsIncomplete(boolean failsListing) {
+    @Test
+    void slowMarkerKeyIsAvoidedWithoutAListing() {
+        gateway.holdsMarkerWrites = true;
         slowMarkerKeyStallsNoWrite();
-        gateway.holdsMarkerReads = false;
-        gateway.listingReply = failsListing
-                ? CompletableFuture.failedFuture(new StorageException("status 500", null))
-                : CompletableFuture.completedFuture(new ListPage(List.of(), "next"));
 
-        assertThat(createObject("log/1")).isInstanceOf(WriteResult.Applied.class);
+        assertThat(store.putIfAbsent("log/1", ByteBuffer.allocate(1)))
+                .isCompletedWithValueMatching(WriteResult.Applied.class::isInstance);
+        assertThat(gateway.listingCount).hasValue(0);
+    }
+
+    @Test
+    void emptyServerConfirmsNoWriteAfterASlowRead() {
+        slowMarkerKeyStallsNoWrite();
+        gateway.server = new MemoryObjectStore();
+
+        assertThat(createObject("log/1")).isInstanceOf(WriteResult.Unknown.class);
     }
 
     @Test
@@ -218,7 +224,9 @@ class SwitchedServerTest {
         volatile boolean losesWriteReplies;
         volatile boolean holdsMarkerReads;
         volatile boolean holdsMarkerWrites;
-        volatile @Nullable CompletableFuture<ListPage> listingReply;
+        volatile boolean holdsOneMarkerKey;
+        final AtomicReference<String> heldKey = new AtomicReference<>();
+        final AtomicInteger listingCount = new AtomicInteger();
 
         Gateway(ObjectStore server) {
             this.server = server;
@@ -226,7 +234,12 @@ class SwitchedServerTest {
 
         @Override
         public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-            return holdsMarkerReads && key.startsWith("probe/") ? new CompletableFuture<>() : server.get(key, range);
+            if (holdsOneMarkerKey && key.startsWith("probe/")) {
+                heldKey.compareAndSet(null, key);
+            }
+            return (holdsMarkerReads && key.startsWith("probe/")) || key.equals(heldKey.get())
+                    ? new CompletableFuture<>()
+                    : server.get(key, range);
         }
 
         @Override
@@ -246,7 +259,8 @@ class SwitchedServerTest {
 
         @Override
         public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
-            return Optional.ofNullable(listingReply).orElseGet(() -> server.list(prefix, continuation));
+            listingCount.incrementAndGet();
+            return server.list(prefix, continuation);
         }
 
         @Override

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.varve.localcluster.SimulatedStore;
+import io.varve.simulator.LatencyProfile;
+import io.varve.simulator.Operation;
+import io.varve.simulator.SimulatorConfig;
+import io.varve.simulator.StoreSimulator;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +21,8 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreCheckCommandTest {
     private static final List<String> CHECK = List.of("store", "check", "--output", "json", "--store");
@@ -40,6 +48,30 @@ class StoreCheckCommandTest {
                     .isPositive()
                     .isCloseTo(10 * result.get("store_writes_per_second").doubleValue() / 100, withinPercentage(5));
             assertThat(store.list("", null).join().entries()).containsExactly(new ListPage.Entry("cluster", 1));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("slow")
+    void sendsAndBillsMarkerChecksUnlessTheEndpointIsManaged(boolean isManaged) {
+        SimulatedStore.setProcessCredentials();
+        try (StoreSimulator simulator = StoreSimulator.start(new SimulatorConfig().profile(LatencyProfile.NONE))) {
+            URI uri = URI.create("s3://bucket?region=us-east-1&endpoint=%s&managed=%s"
+                    .formatted(simulator.getEndpoint(), isManaged));
+            JsonNode result = CommandResult.runCommand(CHECK, uri, "--duration=2s", "--rate=100")
+                    .parseJson(0);
+
+            assertThat(simulator.getControl().getCounters().getRequestCount(Operation.HEAD) == 0)
+                    .isEqualTo(isManaged);
+            assertThat(result.get("store_reads_per_second").doubleValue()
+                            < result.get("store_writes_per_second").doubleValue() * 0.8)
+                    .as(result.toString())
+                    .isEqualTo(isManaged);
+            try (ObjectStore store = ObjectStores.open(uri)) {
+                assertThat(store.list("probe/", null).join().entries())
+                        .noneMatch(entry -> entry.key().startsWith("probe/marker-"));
+            }
         }
     }
 

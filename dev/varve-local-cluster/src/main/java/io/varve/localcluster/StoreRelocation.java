@@ -2,6 +2,7 @@ package io.varve.localcluster;
 
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.identity.StoreAdoption;
+import io.varve.engine.store.StoreLocation;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.server.Startup;
 import io.varve.storage.ObjectStore;
@@ -19,13 +20,13 @@ final class StoreRelocation {
 
     private StoreRelocation() {}
 
-    /** If the store of {@code directory} last had another URI, adopts it or, in a copy of that directory, forks it. */
+    /** If the store of {@code directory} last had another address, adopts it or, in a copy of that directory, forks it. */
     static void declareLocation(Path directory, URI storeUri) {
         Path file = directory.resolve(FILE_NAME);
         List<String> location = List.of(directory.toString(), storeUri.toString());
         try {
             List<String> previous = Files.exists(file) ? Files.readAllLines(file) : location;
-            if (!previous.contains(storeUri.toString())) {
+            if (!StoreLocation.containsLocation(previous, storeUri.toString())) {
                 changeIdentity(storeUri, /* isCopy= */ !previous.contains(directory.toString()));
             }
             Files.write(file, location);

@@ -5,12 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.varve.cli.CommandResult;
 import io.varve.cli.VarveCommand;
+import io.varve.localcluster.ClusterConfig;
 import io.varve.localcluster.JavaCommand;
 import io.varve.localcluster.JavaProcess;
+import io.varve.localcluster.LocalCluster;
 import io.varve.localcluster.PidFile;
 import io.varve.localcluster.Polling;
 import io.varve.localcluster.Ports;
+import io.varve.localcluster.SimulatedStore;
+import io.varve.simulator.LatencyProfile;
+import io.varve.simulator.Operation;
+import io.varve.simulator.SimulatorControl;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.s3.S3ObjectStoreProvider;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -92,9 +103,49 @@ class LocalClusterCommandsTest {
         }
     }
 
+    @Tag("slow")
+    @Test
+    void upDeclaresAnExistingStoreManagedWithoutAdoptingIt() throws IOException {
+        int port = allocateBasePort();
+        String clusterId;
+        URI storeUri;
+        ByteBuffer clusterObject;
+        try (LocalCluster cluster = LocalCluster.start(new ClusterConfig(directory)
+                .nodeCount(1)
+                .shardCount(2)
+                .profile(LatencyProfile.NONE)
+                .basePort(port)
+                .durableStore(true))) {
+            clusterId = readClusterId(port);
+            storeUri = cluster.getStoreUri();
+            clusterObject = readClusterObject(storeUri);
+        }
+        try {
+            startDetached(port);
+            SimulatorControl simulator = new SimulatorControl(URI.create("http://127.0.0.1:" + (port - 1)));
+
+            assertThat(simulator.getCounters().getRequestCount(Operation.HEAD)).isZero();
+            assertThat(Files.readString(directory.resolve("store-location"))).contains("managed=true");
+            assertThat(readClusterId(port)).isEqualTo(clusterId);
+            assertThat(readClusterObject(storeUri)).isEqualTo(clusterObject);
+        } finally {
+            stopCluster();
+        }
+    }
+
+    private static ByteBuffer readClusterObject(URI storeUri) {
+        try (ObjectStore store = S3ObjectStoreProvider.open(storeUri, "test", SimulatedStore.SECRET_ACCESS_KEY)) {
+            return store.get("cluster", ByteRange.all()).join().orElseThrow().bytes();
+        }
+    }
+
     private String startAndReadClusterId() {
         int port = allocateBasePort();
         startDetached(port);
+        return readClusterId(port);
+    }
+
+    private static String readClusterId(int port) {
         return CommandResult.runCommand(JSON, "status", "--endpoints=127.0.0.1:" + port)
                 .parseJson(0)
                 .get("cluster_id")

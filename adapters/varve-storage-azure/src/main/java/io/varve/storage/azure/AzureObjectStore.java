@@ -22,7 +22,9 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
+import io.varve.storage.TokenReader;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.ErrorPages;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -43,7 +45,7 @@ import reactor.core.publisher.Mono;
 import reactor.core.scheduler.Schedulers;
 
 /** The Azure Blob Storage adapter. An object is a block blob, and its version token is the ETag. */
-final class AzureObjectStore implements InspectableStore, FingerprintedStore {
+final class AzureObjectStore implements InspectableStore, FingerprintedStore, TokenReader {
     private static final int PAGE_SIZE = 1000;
     private static final int MAX_CONCURRENT_DELETES = 32;
 
@@ -65,6 +67,19 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore {
                 .map(Optional::of)
                 .onErrorReturn(failure -> AzureErrors.hasCode(failure, BlobErrorCode.BLOB_NOT_FOUND), Optional.empty())
                 .onErrorMap(failure -> AzureErrors.describeFailure("Azure get of " + key, failure))
+                .toFuture();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> readToken(String key) {
+        StoreKeys.checkKey(key);
+        return startOperation(() -> AzureErrors.limitDuration(getBlob(key).getProperties(), requestTimeout, 0))
+                .map(properties -> {
+                    ErrorPages.checkObjectType(properties.getContentType());
+                    return Optional.of(AzureErrors.requireToken(properties.getETag()));
+                })
+                .onErrorReturn(failure -> AzureErrors.hasCode(failure, BlobErrorCode.BLOB_NOT_FOUND), Optional.empty())
+                .onErrorMap(failure -> AzureErrors.describeFailure("Azure head of " + key, failure))
                 .toFuture();
     }
 

@@ -14,6 +14,7 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreFinding.Verdict;
 import io.varve.storage.StoredObject;
+import io.varve.storage.TokenReader;
 import io.varve.storage.WriteResult;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -92,6 +93,28 @@ class AzureResponseTest {
                 .hasFieldOrPropertyWithValue("failureReason", expectedReason)
                 .hasFieldOrPropertyWithValue("httpStatus", status);
         assertThat(requestCount).hasValue(4);
+        assertThatThrownBy(((TokenReader) store).readToken("key")::join).hasMessageContaining(cause);
+    }
+
+    @Test
+    void headReturnsATokenOnlyForAnObject() {
+        TokenReader reader = (TokenReader) store;
+        setHeadResponse(200, "Content-Type", "application/octet-stream");
+        assertThat(reader.readToken("key").join()).contains("token");
+        setHeadResponse(404, "x-ms-error-code", "BlobNotFound");
+        assertThat(reader.readToken("key").join()).isEmpty();
+        setHeadResponse(200, "Content-Type", "text/html");
+        assertThatThrownBy(reader.readToken("key")::join).hasMessageContaining("text/html");
+    }
+
+    private void setHeadResponse(int status, String header, String value) {
+        handler = exchange -> {
+            exchange.getResponseHeaders().add("ETag", "\"token\"");
+            exchange.getResponseHeaders().add("Content-Length", "1");
+            exchange.getResponseHeaders().add(header, value);
+            exchange.sendResponseHeaders(exchange.getRequestMethod().equals("HEAD") ? status : 405, -1);
+            exchange.close();
+        };
     }
 
     @ParameterizedTest

@@ -86,6 +86,9 @@ class AzureServerSwitchTest {
         } else if (exchange.getRequestMethod().equals("DELETE")) {
             blobs.remove(path);
             exchange.sendResponseHeaders(202, -1);
+        } else if (exchange.getRequestMethod().equals("HEAD")) {
+            exchange.getResponseHeaders().add("Content-Length", "1");
+            exchange.sendResponseHeaders(200, -1);
         } else {
             exchange.getResponseHeaders().add("Content-Type", "application/octet-stream");
             exchange.sendResponseHeaders(200, 1);

@@ -7,7 +7,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
@@ -31,6 +33,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable HttpExchange exchange;
     private ChannelFuture requestWritten;
     private @Nullable HttpReply reply;
+    private boolean isHeadRequest;
     private boolean keepAlive;
     private long idleSinceNanos;
     private long reuseDelayNanos;
@@ -53,8 +56,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
         });
         try {
-            requestWritten = channel.writeAndFlush(nextExchange.createRequest())
-                    .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+            FullHttpRequest request = nextExchange.createRequest();
+            isHeadRequest = request.method().equals(HttpMethod.HEAD);
+            requestWritten =
+                    channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
         } catch (RuntimeException e) {
             failConnection("cannot build the request", e);
         }
@@ -100,8 +105,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private static ByteBuf allocateBody(HttpResponse response) throws IOException {
-        long length = HttpUtil.getContentLength(response, -1L);
+    private ByteBuf allocateBody(HttpResponse response) throws IOException {
+        long length = isHeadRequest ? 0 : HttpUtil.getContentLength(response, -1L);
         if (length > MAX_BODY_BYTES) {
             throw new IOException("Content-Length " + length + " exceeds the limit of " + MAX_BODY_BYTES);
         }

@@ -47,7 +47,7 @@ final class RequestSigner {
                 target,
                 Unpooled.wrappedBuffer(unsigned.body()));
         signed.forEachHeader((name, values) -> request.headers().add(name, values));
-        if (signed.method() != SdkHttpMethod.GET) {
+        if (signed.method() != SdkHttpMethod.GET && signed.method() != SdkHttpMethod.HEAD) {
             request.headers()
                     .setInt(HttpHeaderNames.CONTENT_LENGTH, unsigned.body().remaining());
         }

@@ -13,6 +13,7 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
+import io.varve.storage.TokenReader;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -27,7 +28,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 adapter for one endpoint. It sends each request once; retries are the caller's (R1). */
-final class S3ObjectStore implements InspectableStore, ConnectionAffinity, FingerprintedStore {
+final class S3ObjectStore implements InspectableStore, ConnectionAffinity, FingerprintedStore, TokenReader {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final S3Location location;
@@ -54,6 +55,15 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
         StoreKeys.checkKey(key);
         return describeFailure(
                 "get", key, fetchRange(key, range).thenApply(response -> S3Responses.parseGet(response, range)));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> readToken(String key) {
+        StoreKeys.checkKey(key);
+        return describeFailure(
+                "head",
+                key,
+                client.sendRequest(requests -> requests.createHead(key)).thenApply(S3Responses::parseHead));
     }
 
     // Status 416 carries no token, so ask for the last byte instead. If there is none, the object is empty.

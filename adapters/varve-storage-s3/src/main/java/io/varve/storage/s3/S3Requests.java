@@ -37,6 +37,10 @@ final class S3Requests {
         return new Unsigned(head, location.prefix() + key, EMPTY_BODY);
     }
 
+    Unsigned createHead(String key) {
+        return new Unsigned(SdkHttpRequest.builder().method(SdkHttpMethod.HEAD), location.prefix() + key, EMPTY_BODY);
+    }
+
     Unsigned createPut(String key, String conditionHeader, String conditionValue, ByteBuffer bytes) {
         SdkHttpRequest.Builder head =
                 SdkHttpRequest.builder().method(SdkHttpMethod.PUT).putHeader(conditionHeader, conditionValue);

@@ -95,6 +95,16 @@ final class S3Responses {
         return Optional.of(new StoredObject(bytes, getToken(response), objectSize));
     }
 
+    /** Returns the token. Without a body, an absent key and an absent bucket have the same response. */
+    static Optional<String> parseHead(HttpReply response) {
+        if (response.status() == 404) {
+            return Optional.empty();
+        }
+        checkStatus(response);
+        ErrorPages.checkObjectType(response.headers().get(HttpHeaderNames.CONTENT_TYPE));
+        return Optional.of(getToken(response));
+    }
+
     static ListPage parseList(HttpReply response, String storePrefix) {
         XmlElement result = parseXml(response, "ListBucketResult");
         List<ListPage.Entry> entries = new ArrayList<>();

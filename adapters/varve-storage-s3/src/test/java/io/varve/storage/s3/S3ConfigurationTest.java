@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.simulator.LatencyProfile;
+import io.varve.simulator.Operation;
 import io.varve.simulator.SimulatorConfig;
 import io.varve.simulator.StoreSimulator;
 import io.varve.storage.ObjectStore;
@@ -44,6 +45,24 @@ class S3ConfigurationTest {
                     .isInstanceOf(WriteResult.Applied.class);
 
             assertThat(store.list("probe/", null).join().entries().isEmpty()).isNotEqualTo(expectsMarker);
+        }
+    }
+
+    @Test
+    @SetSystemProperty(key = "aws.accessKeyId", value = "test")
+    @SetSystemProperty(key = "aws.secretAccessKey", value = "unchecked")
+    void nodeChecksItsMarkerByHead() {
+        try (StoreSimulator simulator = StoreSimulator.start(new SimulatorConfig().profile(LatencyProfile.NONE));
+                ObjectStore store = new S3ObjectStoreProvider()
+                        .open(URI.create("s3://bucket?region=us-east-1&endpoint=" + simulator.getEndpoint()))) {
+            for (int index = 0; index < 200; index++) {
+                assertThat(store.putIfAbsent("nodes/" + index, ByteBuffer.allocate(1))
+                                .join())
+                        .isInstanceOf(WriteResult.Applied.class);
+            }
+
+            assertThat(simulator.getControl().getCounters().getRequestCount(Operation.HEAD))
+                    .isGreaterThan(simulator.getControl().getCounters().getRequestCount(Operation.GET));
         }
     }
 

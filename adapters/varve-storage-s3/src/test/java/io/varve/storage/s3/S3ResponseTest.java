@@ -12,6 +12,7 @@ import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
+import io.varve.storage.TokenReader;
 import io.varve.storage.WriteResult;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -77,6 +78,29 @@ class S3ResponseTest {
         server.setResponse(200, body, Map.of());
         assertThatThrownBy(store.list("", null)::join).hasCauseInstanceOf(StorageException.class);
         assertThatThrownBy(store.delete(List.of("key"))::join).hasCauseInstanceOf(StorageException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "200,Content-Type,application/octet-stream,no ETag",
+        "200,Content-Type,text/html,text/html",
+        "204,ETag,token,status 204",
+        "301,ETag,token,status 301",
+        "403,ETag,token,status 403"
+    })
+    void headFailsOnAnythingButAnObject(int status, String header, String value, String expectedMessage) {
+        server.setResponse(status, "", Map.of(header, value));
+        assertThatThrownBy(((TokenReader) store).readToken("key")::join)
+                .hasCauseInstanceOf(StorageException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void headReturnsATokenOnlyWithStatus200() {
+        server.setResponse(200, "", Map.of("ETag", "\"token\""));
+        assertThat(((TokenReader) store).readToken("key").join()).contains("token");
+        server.setResponse(404, "", Map.of("ETag", "\"token\""));
+        assertThat(((TokenReader) store).readToken("key").join()).isEmpty();
     }
 
     @Test

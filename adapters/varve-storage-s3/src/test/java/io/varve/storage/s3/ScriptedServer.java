@@ -33,8 +33,12 @@ final class ScriptedServer implements AutoCloseable {
                         exchange.getRemoteAddress().getPort()));
                 byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
                 response.headers().forEach(exchange.getResponseHeaders()::add);
-                exchange.sendResponseHeaders(response.status(), body.length);
-                exchange.getResponseBody().write(body);
+                if (exchange.getRequestMethod().equals("HEAD")) {
+                    exchange.sendResponseHeaders(response.status(), -1);
+                } else {
+                    exchange.sendResponseHeaders(response.status(), body.length);
+                    exchange.getResponseBody().write(body);
+                }
             }
         });
         server.start();

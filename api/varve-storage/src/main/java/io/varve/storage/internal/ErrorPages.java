@@ -20,6 +20,11 @@ public final class ErrorPages {
         }
     }
 
+    /** For a response without its body, which is taken to be text. */
+    public static void checkObjectType(@Nullable String contentType) {
+        checkObjectType(contentType, ByteBuffer.allocate(0));
+    }
+
     private static boolean isText(ByteBuffer body) {
         return IntStream.range(body.position(), body.limit())
                 .map(body::get)

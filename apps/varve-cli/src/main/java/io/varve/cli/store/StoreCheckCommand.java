@@ -71,6 +71,12 @@ final class StoreCheckCommand extends Subcommand {
             }
             if (!duration.isZero()) {
                 runStage("request latency", () -> new RequestProbe(temporary).measureLatency(duration, result));
+                if (temporary.needsMarkers()) {
+                    runStage(
+                            "the marker",
+                            () -> findings.add(
+                                    SafetyChecks.runCheck("marker", Verdict.FAILED, temporary::createMarkers)));
+                }
                 runStage(
                         "commit latency and cost",
                         () -> new CommitProbe(temporary, commitRate).measureCommits(duration, unitPrices, result));

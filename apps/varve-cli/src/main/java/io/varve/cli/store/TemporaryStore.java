@@ -5,10 +5,12 @@ import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.PartitionedObjectStore;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +29,14 @@ final class TemporaryStore implements ObjectStore {
     private final LongAdder writtenBytes = new LongAdder();
     private final LongAdder readBytes = new LongAdder();
 
+    /** Null unless a node would keep markers on the store (R30). */
+    private final @Nullable PartitionedObjectStore markedStore;
+
+    private long takenMarkerWriteCount;
+    private long takenMarkerReadCount;
+
     TemporaryStore(ObjectStore store) {
+        this.markedStore = store instanceof PartitionedObjectStore partitioned ? partitioned : null;
         this.store = new PrefixedStore(store, prefix);
     }
 
@@ -35,8 +44,25 @@ final class TemporaryStore implements ObjectStore {
         return prefix;
     }
 
-    /** Returns the usage since the previous call. */
+    boolean needsMarkers() {
+        return markedStore != null;
+    }
+
+    /** Makes later requests check a marker. A node under the prefix does not start that by itself. */
+    void createMarkers() {
+        Objects.requireNonNull(markedStore).createMarkers().join();
+    }
+
+    /** Returns the usage since the previous call, including that of the markers. */
     Usage takeUsage() {
+        if (markedStore != null) {
+            long markerWriteCount = markedStore.countMarkerWrites();
+            long markerReadCount = markedStore.countMarkerReads();
+            writeCount.add(markerWriteCount - takenMarkerWriteCount);
+            readCount.add(markerReadCount - takenMarkerReadCount);
+            takenMarkerWriteCount = markerWriteCount;
+            takenMarkerReadCount = markerReadCount;
+        }
         return new Usage(
                 writeCount.sumThenReset(),
                 readCount.sumThenReset(),

@@ -55,7 +55,8 @@ final class StoreUsage {
     Report toReport(long commitCount, double payloadBytes) {
         Predicate<Counters.Row> billed = row -> row.keyClass() != KeyClass.REFERENCE;
         Predicate<Counters.Row> writes = billed.and(row -> row.operation() == Operation.PUT);
-        Predicate<Counters.Row> reads = billed.and(row -> row.operation() == Operation.GET);
+        Predicate<Counters.Row> reads =
+                billed.and(row -> row.operation() == Operation.GET || row.operation() == Operation.HEAD);
         Predicate<Counters.Row> listings = billed.and(row -> row.operation() == Operation.LIST);
         return new Report()
                 .put("store_requests_per_commit", sumIncrease(billed, Counters.Row::requestCount) / commitCount)

@@ -97,6 +97,7 @@ public final class UpCommand extends Subcommand {
                 .logZoneCount(logZoneCount)
                 .externalStore(storeUri)
                 .durableStore(true)
+                .managedStore(true)
                 .secured(isSecured)
                 .nodeJvmOptions(Splitter.on(CharMatcher.whitespace())
                         .omitEmptyStrings()

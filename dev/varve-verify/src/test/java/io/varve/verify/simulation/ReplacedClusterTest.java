@@ -9,14 +9,19 @@ import io.varve.client.TransactionOptions;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.v1.NodeIdentity;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.PartitionedObjectStore;
+import io.varve.storage.StoredObject;
+import io.varve.storage.TokenReader;
 import io.varve.storage.WriteResult;
 import io.varve.testkit.MessageFault;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +191,28 @@ class ReplacedClusterTest implements Scenario {
         ObjectStore store = new PartitionedObjectStore(List.of(server));
         store.putIfAbsent("nodes/a", ByteBuffer.allocate(1)).join();
         server.delete(fixture.listKeys("production")).join();
+
+        assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+    }
+
+    @Test
+    void errorPageInReplyToHeadConfirmsNoWrite() {
+        ObjectStore objects = fixture.getStore("production").getObjects();
+        class Gateway extends ForwardingObjectStore implements TokenReader {
+            Gateway() {
+                super(objects);
+            }
+
+            @Override
+            public CompletableFuture<Optional<String>> readToken(String key) {
+                return get(key, ByteRange.all())
+                        .thenApply(stored ->
+                                Optional.of(stored.map(StoredObject::token).orElse("page")));
+            }
+        }
+        ObjectStore store = new PartitionedObjectStore(List.of(new Gateway()));
+        store.putIfAbsent("nodes/a", ByteBuffer.allocate(1)).join();
+        objects.delete(fixture.listKeys("production")).join();
 
         assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
     }
