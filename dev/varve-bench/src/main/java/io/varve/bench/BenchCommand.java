@@ -29,7 +29,9 @@ import picocli.CommandLine.ScopeType;
             AgedWorkload.class,
             IndexWorkload.class,
             SoakWorkload.class,
-            MergeCommand.class
+            MergeCommand.class,
+            MachineCommand.class,
+            MergeMachinesCommand.class
         })
 public final class BenchCommand {
     enum Format {

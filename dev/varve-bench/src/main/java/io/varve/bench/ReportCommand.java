@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParentCommand;
 import picocli.CommandLine.Spec;
 
@@ -29,6 +30,10 @@ abstract class ReportCommand implements Callable<Integer> {
 
     abstract Report createReport(BenchOptions options) throws IOException;
 
+    boolean isFailure(Report report) {
+        return report.hasViolations();
+    }
+
     final PrintWriter getProgressWriter() {
         return command.commandLine().getErr();
     }
@@ -37,6 +42,14 @@ abstract class ReportCommand implements Callable<Integer> {
     final boolean hasOption(String name) {
         return Stream.of(command, command.parent())
                 .anyMatch(spec -> spec.commandLine().getParseResult().hasMatchedOption(name));
+    }
+
+    /** Refuses each option of {@code bench} on the command line that is not in {@code names}. */
+    final void checkSupportedOptions(List<String> names) {
+        for (OptionSpec option : command.parent().options()) {
+            String name = option.longestName();
+            checkArgument(names.contains(name) || !hasOption(name), "%s does not apply to %s", name, command.name());
+        }
     }
 
     @Override
@@ -49,6 +62,6 @@ abstract class ReportCommand implements Callable<Integer> {
         command.commandLine()
                 .getOut()
                 .println(parent.format == BenchCommand.Format.JSON ? report.toJson() : report.toTable());
-        return report.hasViolations() ? ExitCode.SOFTWARE : ExitCode.OK;
+        return isFailure(report) ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 }

@@ -69,6 +69,10 @@ public record LoadSpec(
         return new LoadSpec(traffic, newWindow, workerCount, clientsPerWorker, namePrefix, seed, rateFactors);
     }
 
+    public LoadSpec withNamePrefix(String newPrefix) {
+        return new LoadSpec(traffic, window, workerCount, clientsPerWorker, newPrefix, seed, rateFactors);
+    }
+
     double getRateFactor(long micros) {
         return window.contains(micros)
                 ? rateFactors.get((int) ((micros - window.startMicros())

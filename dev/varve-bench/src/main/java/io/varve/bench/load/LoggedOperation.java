@@ -66,6 +66,10 @@ public final class LoggedOperation {
         this.offset = index * BYTES;
     }
 
+    public void copyFrom(LoggedOperation source) {
+        buffer.put(offset, source.buffer, source.offset, BYTES);
+    }
+
     public void setSchedule(Kind kind, long scheduledMicros, int databaseIndex) {
         setKind(kind);
         buffer.putLong(offset + SCHEDULED_TIME, scheduledMicros).putInt(offset + DATABASE_INDEX, databaseIndex);

@@ -28,9 +28,17 @@ public final class OperationLog extends AbstractList<LoggedOperation> implements
 
     static OperationLog mapFile(Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            ByteBuffer buffer = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
-            return new OperationLog(buffer, buffer.capacity() / LoggedOperation.BYTES);
+            return wrapRecords(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()));
         }
+    }
+
+    /** Returns a view of the bytes that {@link #getRecords} returned. */
+    public static OperationLog wrapRecords(ByteBuffer records) {
+        return new OperationLog(records.slice(), records.remaining() / LoggedOperation.BYTES);
+    }
+
+    public ByteBuffer getRecords() {
+        return buffer.slice(0, size * LoggedOperation.BYTES);
     }
 
     /** Appends an empty record. Views of earlier records become invalid. */
@@ -44,7 +52,7 @@ public final class OperationLog extends AbstractList<LoggedOperation> implements
 
     void writeFile(Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            ByteBuffer records = buffer.slice(0, size * LoggedOperation.BYTES);
+            ByteBuffer records = getRecords();
             while (records.hasRemaining()) {
                 channel.write(records);
             }

@@ -10,6 +10,11 @@ final class Schedule {
     private Schedule() {}
 
     static OperationLog createLog(LoadSpec spec, int workerIndex, RandomGenerator random) {
+        return createLog(spec, workerIndex, spec.workerCount(), random);
+    }
+
+    /** {@code workerIndex} and {@code totalWorkerCount} count the workers of all hosts that share the databases. */
+    static OperationLog createLog(LoadSpec spec, int workerIndex, int totalWorkerCount, RandomGenerator random) {
         Traffic traffic = spec.traffic();
         DatabaseDistribution databases = new DatabaseDistribution(traffic.databaseCount());
         int firstQuietIndex = databases.getFirstQuietIndex();
@@ -25,7 +30,8 @@ final class Schedule {
             }
             int databaseIndex = databases.sampleIndex(random);
             if (traffic.expectsVersions() && databaseIndex >= firstQuietIndex) {
-                databaseIndex = findOwnedNeighbor(spec, workerIndex, databaseIndex, firstQuietIndex);
+                databaseIndex =
+                        findOwnedNeighbor(traffic, workerIndex, totalWorkerCount, databaseIndex, firstQuietIndex);
             }
             LoggedOperation operation = log.appendOperation();
             double draw = random.nextDouble(traffic.getOperationsPerSecond() / traffic.commitsPerSecond());
@@ -56,8 +62,9 @@ final class Schedule {
     }
 
     /** A quiet database has one writer, which therefore knows the version to expect. */
-    private static int findOwnedNeighbor(LoadSpec spec, int workerIndex, int databaseIndex, int firstQuietIndex) {
-        int ownedIndex = databaseIndex - (databaseIndex - firstQuietIndex) % spec.workerCount() + workerIndex;
-        return ownedIndex < spec.traffic().databaseCount() ? ownedIndex : Math.max(0, ownedIndex - spec.workerCount());
+    private static int findOwnedNeighbor(
+            Traffic traffic, int workerIndex, int workerCount, int databaseIndex, int firstQuietIndex) {
+        int ownedIndex = databaseIndex - (databaseIndex - firstQuietIndex) % workerCount + workerIndex;
+        return ownedIndex < traffic.databaseCount() ? ownedIndex : Math.max(0, ownedIndex - workerCount);
     }
 }

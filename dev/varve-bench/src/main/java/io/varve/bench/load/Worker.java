@@ -35,7 +35,7 @@ public final class Worker {
     /** A busier worker wakes once a millisecond, because a wakeup for each request would take cores from the nodes. */
     private static final int MAX_WAKEUPS_PER_SECOND = 20_000;
 
-    record Assignment(LoadSpec spec, int workerIndex, String address, String logFile) {}
+    record Assignment(LoadSpec spec, int workerIndex, int totalWorkerCount, String address, String logFile) {}
 
     private Worker() {}
 
@@ -51,7 +51,7 @@ public final class Worker {
         LoadSpec spec = assignment.spec();
         RandomGenerator random =
                 new SplittableRandom(new SplittableRandom(spec.seed()).nextLong() + assignment.workerIndex());
-        OperationLog log = Schedule.createLog(spec, assignment.workerIndex(), random);
+        OperationLog log = Schedule.createLog(spec, assignment.workerIndex(), assignment.totalWorkerCount(), random);
         Driver driver = driverFactory.apply(assignment.address(), spec);
         long maxInFlightBytes = Runtime.getRuntime().maxMemory() / 3;
         LoadGenerator generator = new LoadGenerator(log, spec.traffic(), driver, maxInFlightBytes, random);

@@ -34,6 +34,18 @@ public final class WorkerGroup implements AutoCloseable {
      */
     public WorkerGroup(Function<Path, JavaCommand> commandFactory, String address, LoadSpec spec, Path filePrefix)
             throws IOException {
+        this(commandFactory, address, spec, filePrefix, 0, 1);
+    }
+
+    /** Starts the workers of one of {@code hostCount} hosts that each offer {@code spec} to the same databases. */
+    public WorkerGroup(
+            Function<Path, JavaCommand> commandFactory,
+            String address,
+            LoadSpec spec,
+            Path filePrefix,
+            int hostIndex,
+            int hostCount)
+            throws IOException {
         for (int index = 0; index < spec.workerCount(); index++) {
             String logFile = filePrefix + "-" + index + ".operations";
             JavaProcess process = commandFactory
@@ -43,7 +55,8 @@ public final class WorkerGroup implements AutoCloseable {
                     .start();
             processes.add(process);
             logFiles.add(Path.of(logFile));
-            process.writeLine(Worker.JSON.writeValueAsString(new Worker.Assignment(spec, index, address, logFile)));
+            process.writeLine(Worker.JSON.writeValueAsString(new Worker.Assignment(
+                    spec, hostIndex * spec.workerCount() + index, hostCount * spec.workerCount(), address, logFile)));
         }
     }
 

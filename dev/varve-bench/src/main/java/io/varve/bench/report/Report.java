@@ -69,6 +69,11 @@ public final class Report {
         return fields.path(name).isNumber() ? fields.path(name).doubleValue() : Double.NaN;
     }
 
+    /** Returns the value of a scalar field as text, or the empty string if the field is absent. */
+    public String getText(String name) {
+        return fields.path(name).asText();
+    }
+
     /** Whether a {@code violation_count} at any depth is positive. */
     public boolean hasViolations() {
         return fields.findValues("violation_count").stream().anyMatch(count -> count.longValue() > 0);

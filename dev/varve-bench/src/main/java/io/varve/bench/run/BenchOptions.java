@@ -215,6 +215,10 @@ public final class BenchOptions {
         }
     }
 
+    public void enableBodyDiscarding() {
+        discardsBodies = true;
+    }
+
     public void enableTls() {
         cluster.isSecured = true;
     }

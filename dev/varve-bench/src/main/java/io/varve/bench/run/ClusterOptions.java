@@ -24,8 +24,11 @@ import picocli.CommandLine.Option;
 
 /** The options of the cluster that a benchmark starts. */
 final class ClusterOptions {
-    private static final long MEMORY_MIB =
+    static final long MEMORY_MIB =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+
+    /** Three quarters of this limit may hold objects. */
+    static final List<String> SIMULATOR_JVM_OPTIONS = List.of("-XX:MaxDirectMemorySize=" + MEMORY_MIB * 4 / 5 + "m");
 
     /** An estimate of the log records and index entries that the store holds for a commit, besides its block. */
     private static final int METADATA_BYTES = 1000;
@@ -34,7 +37,7 @@ final class ClusterOptions {
     private static final double LOG_SECONDS = 30;
 
     /** With discarded bodies, the store keeps one in this many block objects. */
-    private static final int BODY_SAMPLE_INTERVAL = 16;
+    static final int BODY_SAMPLE_INTERVAL = 16;
 
     /** SlateDB stores a block in its log, in a level 0 table and after compaction. */
     private static final int PEER_COPY_COUNT = 3;
@@ -122,14 +125,11 @@ final class ClusterOptions {
         long zoneMib = Math.min(storeMib, MEMORY_MIB / 10);
         long mainMib = Math.min(storeMib, MEMORY_MIB / 2 - logZoneCount * zoneMib);
         ClusterConfig config = new ClusterConfig(directory).nodeCount(nodeCount).shardCount(shardCount);
-        long heapMib = Math.min(4096, MEMORY_MIB / 4 / nodeCount);
         return config.profile(LatencyProfile.parseName(profileName))
-                .nodeJvmOptionsByName(name -> Stream.of(
-                                List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"),
-                                nodeJvmOptions,
-                                scenario.createJvmOptions(name))
-                        .flatMap(List::stream)
-                        .toList())
+                .nodeJvmOptionsByName(
+                        name -> Stream.of(createHeapOptions(nodeCount), nodeJvmOptions, scenario.createJvmOptions(name))
+                                .flatMap(List::stream)
+                                .toList())
                 .nodeLauncher(scenario::createNodeLauncher)
                 .nodeArguments(nodeArguments)
                 .secured(isSecured)
@@ -138,8 +138,7 @@ final class ClusterOptions {
                         "--seed=" + (spec.seed() + 1 + index), "--preallocate-mib=" + (isStoreOnDisk ? 0 : zoneMib)))
                 .durableStore(isStoreOnDisk)
                 .managedStore(!hasCustomEndpoint)
-                // Three quarters of this limit may hold objects.
-                .simulatorJvmOptions(List.of("-XX:MaxDirectMemorySize=" + MEMORY_MIB * 4 / 5 + "m"))
+                .simulatorJvmOptions(SIMULATOR_JVM_OPTIONS)
                 .simulatorArguments(List.of(
                         "--seed=" + spec.seed(),
                         "--body-sample-interval=" + (traffic.payload().discardsBodies() ? BODY_SAMPLE_INTERVAL : 1),
@@ -147,7 +146,12 @@ final class ClusterOptions {
                         "--preallocate-mib=" + (isStoreOnDisk ? 0 : mainMib)));
     }
 
-    private static long estimateLoadBytes(LoadSpec spec, boolean hasPeer) {
+    /** Returns the JVM options of each of {@code nodeCount} nodes on this machine. */
+    static List<String> createHeapOptions(int nodeCount) {
+        return List.of("-Xms" + Math.min(4096, MEMORY_MIB / 4 / nodeCount) + "m", "-XX:+AlwaysPreTouch");
+    }
+
+    static long estimateLoadBytes(LoadSpec spec, boolean hasPeer) {
         Traffic traffic = spec.traffic();
         double seconds = spec.window().endMicros() / 1e6;
         double keptSeconds = traffic.payload().discardsBodies()

@@ -78,6 +78,10 @@ public final class Deployment implements AutoCloseable {
 
     /** Fails if a database exists, so a run never writes to one that it did not create. */
     public void createDatabases(Stream<String> names) {
+        createDatabases(client, names);
+    }
+
+    public static void createDatabases(VarveClient client, Stream<String> names) {
         Deque<CompletableFuture<?>> creations = new ArrayDeque<>();
         names.forEachOrdered(name -> {
             creations.add(client.createDatabaseAsync(name));

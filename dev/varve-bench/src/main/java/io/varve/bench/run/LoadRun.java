@@ -38,10 +38,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One run from start to finish: cluster, databases, warm-up, measurement, peer and verification. */
 public final class LoadRun {
-    private static final Duration START_DELAY = Duration.ofMillis(200);
+    public static final Duration START_DELAY = Duration.ofMillis(200);
 
     /** A run of 20 s then has 400 samples above the 99th percentile. A small machine cannot spare the CPU. */
-    private static final int REFERENCE_WRITES_PER_SECOND =
+    public static final int REFERENCE_WRITES_PER_SECOND =
             Math.min(2000, 125 * Runtime.getRuntime().availableProcessors());
 
     private final BenchOptions options;
@@ -58,7 +58,7 @@ public final class LoadRun {
         this.spec = spec;
         this.scenario = scenario;
         int referenceRate = Math.min(REFERENCE_WRITES_PER_SECOND, scenario.getMaxReferenceRate());
-        this.referenceTraffic = new Traffic(referenceRate, 0.5, 1, BlockSizes.ofFixed(4096), 0, 0, false);
+        this.referenceTraffic = createReferenceTraffic(referenceRate);
         this.progress = progress;
         this.directory = options.directory == null
                 ? Files.createTempDirectory("varve-bench-")
@@ -77,6 +77,11 @@ public final class LoadRun {
             MoreFiles.deleteRecursively(run.directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
         return report;
+    }
+
+    /** Returns the single store requests whose latency is called "one write" and "one read". */
+    public static Traffic createReferenceTraffic(double writesPerSecond) {
+        return new Traffic(writesPerSecond, 0.5, 1, BlockSizes.ofFixed(4096), 0, 0, false);
     }
 
     public static <T> CompletableFuture<T> runInThread(Supplier<T> task) {

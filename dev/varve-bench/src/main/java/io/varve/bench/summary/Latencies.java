@@ -17,7 +17,7 @@ import org.HdrHistogram.HistogramLogWriter;
 /** A mergeable histogram of latencies, exact to three digits. */
 public final class Latencies {
     /** One hour stands for infinity, which neither a histogram nor a JSON number can hold. */
-    static final long INFINITE_MICROS = 3_600_000_000L;
+    public static final long INFINITE_MICROS = 3_600_000_000L;
 
     private final Histogram micros = new Histogram(3);
 

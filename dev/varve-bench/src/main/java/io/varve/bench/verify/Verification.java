@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,10 +46,17 @@ public final class Verification {
 
     public static Verification verifyDatabases(
             VarveClient reader, LoadSpec spec, List<OperationLog> logs, BlockSource blocks) {
+        return verifyDatabases(reader, spec, logs, blocks, index -> true);
+    }
+
+    /** Verifies only the databases whose index satisfies {@code isSelected}. */
+    public static Verification verifyDatabases(
+            VarveClient reader, LoadSpec spec, List<OperationLog> logs, BlockSource blocks, IntPredicate isSelected) {
         long[] baseVersions = spec.traffic().computeBaseVersions();
         return runChecks(
                 spec,
                 logs,
+                isSelected,
                 (verification, index, commits) -> new DatabaseVerifier(
                                 verification, spec.traffic(), spec.getDatabaseName(index), commits, blocks)
                         .verifyDatabase(reader, baseVersions[index]));
@@ -64,12 +72,14 @@ public final class Verification {
         return runChecks(
                 spec,
                 logs,
+                index -> true,
                 (verification, index, commits) -> new CompactedTableVerifier(
                                 verification, spec.traffic(), spec.getDatabaseName(index), commits)
                         .verifyTable(reader, truncations[index]));
     }
 
-    private static Verification runChecks(LoadSpec spec, List<OperationLog> logs, DatabaseCheck check) {
+    private static Verification runChecks(
+            LoadSpec spec, List<OperationLog> logs, IntPredicate isSelected, DatabaseCheck check) {
         Verification verification = new Verification();
         List<List<LoggedOperation>> commits = Stream.<List<LoggedOperation>>generate(ArrayList::new)
                 .limit(spec.traffic().databaseCount())
@@ -88,6 +98,7 @@ public final class Verification {
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
         try {
             IntStream.range(0, commits.size())
+                    .filter(isSelected)
                     .mapToObj(index -> CompletableFuture.runAsync(
                             () -> check.verifyDatabase(verification, index, commits.get(index)), executor))
                     .toList()

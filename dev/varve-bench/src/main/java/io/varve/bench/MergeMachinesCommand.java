@@ -1,0 +1,35 @@
+package io.varve.bench;
+
+import io.varve.bench.machines.ReportMerger;
+import io.varve.bench.report.Report;
+import io.varve.bench.run.BenchOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "merge-machines", description = "Merges the reports of 'bench machine' into one verdict.")
+final class MergeMachinesCommand extends ReportCommand {
+    @Parameters(arity = "1..*", paramLabel = "DIRECTORY", description = "A copy of one machine's --dir.")
+    private List<Path> directories = new ArrayList<>();
+
+    @Option(
+            names = "--max-p99-ratio",
+            paramLabel = "X",
+            description = "The limit on the commit p99, in multiples of one write. Default: 1.5.")
+    private double maxP99Ratio = 1.5;
+
+    @Override
+    Report createReport(BenchOptions options) throws IOException {
+        checkSupportedOptions(List.of("--output"));
+        return ReportMerger.mergeReports(directories, maxP99Ratio);
+    }
+
+    @Override
+    boolean isFailure(Report report) {
+        return !report.getText("verdict").equals(ReportMerger.PASSED);
+    }
+}

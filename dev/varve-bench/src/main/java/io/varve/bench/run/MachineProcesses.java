@@ -1,0 +1,85 @@
+package io.varve.bench.run;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import io.varve.bench.load.LoadSpec;
+import io.varve.localcluster.JavaCommand;
+import io.varve.localcluster.JavaProcess;
+import io.varve.node.NodeCommand;
+import io.varve.protocol.security.Credentials;
+import io.varve.simulator.StoreSimulatorCommand;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Starts the one node or simulator that a machine contributes to a run on several machines. */
+public final class MachineProcesses {
+    private final BenchOptions options;
+    private final Path directory;
+
+    public MachineProcesses(BenchOptions options) {
+        checkArgument(options.directory != null, "--dir is missing; it names the directory of this machine's report");
+        this.options = options;
+        this.directory = options.directory;
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public Credentials getCredentials() {
+        return options.credentials.getCredentials();
+    }
+
+    public int getShardCount() {
+        return options.cluster.shardCount;
+    }
+
+    public String getStoreProfile() {
+        return options.cluster.profileName;
+    }
+
+    public JavaProcess startNode(String address, URI storeUri) throws IOException {
+        return createCommand(NodeCommand.class, "node")
+                .simulatorCredentials("node")
+                .addJvmOptions(ClusterOptions.createHeapOptions(1))
+                .addJvmOptions(options.cluster.nodeJvmOptions)
+                .addArguments(List.of(
+                        "--store=" + storeUri,
+                        "--listen=" + address,
+                        "--advertise=" + address,
+                        "--shards=" + getShardCount()))
+                .addArguments(options.cluster.nodeArguments)
+                .start();
+    }
+
+    /** {@code load} is the share of the load that this simulator stores. */
+    public JavaProcess startSimulator(String address, LoadSpec load, long seed) throws IOException {
+        long storeMib = 256 + (ClusterOptions.estimateLoadBytes(load, /* hasPeer= */ false) >> 20);
+        return createCommand(StoreSimulatorCommand.class, "store-simulator")
+                .addJvmOptions(ClusterOptions.SIMULATOR_JVM_OPTIONS)
+                .addArguments(List.of(
+                        "--listen=" + address,
+                        "--profile=" + getStoreProfile(),
+                        "--seed=" + seed,
+                        "--body-sample-interval=" + ClusterOptions.BODY_SAMPLE_INTERVAL,
+                        "--preallocate-mib=" + Math.min(storeMib, ClusterOptions.MEMORY_MIB / 2)))
+                .start();
+    }
+
+    /** Throws {@link IllegalStateException} if {@code simulator} has refused a write for lack of memory. */
+    public static void checkSimulatorNotFull(URI simulator) {
+        StoreUsage.checkNotFull(simulator);
+    }
+
+    private JavaCommand createCommand(Class<?> mainClass, String role) throws IOException {
+        List<String> lines =
+                Resources.readLines(Resources.getResource(JavaCommand.class, role + ".jvm.options"), UTF_8);
+        return new JavaCommand(mainClass.getName(), directory.resolve(role + ".log"))
+                .addJvmOptions(
+                        lines.stream().filter(line -> line.startsWith("-")).toList());
+    }
+}
