@@ -29,4 +29,8 @@ The merge compares the number of commits sent with the number checked. The choic
 ## What has run
 
 Only a few machines as processes on loopback, at low rates. There, a block that is committed a second time, a database that loses its commits, a killed host and a missing report each fail the verdict.
+
+One run had three hosts, two stores, 12,000 databases and 150 commits/s, on eight cores of a machine that was overloaded by other work. It collapsed: 858 commits failed and 22 were uncertain, and the reference writes had a median of 824 ms.
+All five reports were complete and named `cpu,steal`, with 42% of the CPU time withheld. Verification found no violation in 4,707 versions.
+
 The thresholds for saturation are assumptions. The benchmark injects no faults.
