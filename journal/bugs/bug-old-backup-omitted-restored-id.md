@@ -9,4 +9,6 @@ A review of that change found it. `RestoredOutcomeTest` gives the pages of a bac
 The restore now records every bare UUID in the backup's manifests as uncertain, and not only those from after the backup's start. That costs a ledger entry for each such version, until the ledger is trimmed.
 Ids that name a cluster occur only in backups that state their horizon. Using the backup's time as the horizon would have cost nothing, but a wrong clock then stops new bare UUIDs.
 
-In such a chain of restores, an unlisted id without a manifest is still unknown: that of an expired version, a tag or an expiry.
+That left the unlisted ids without a manifest: those of expired versions, tags and expiries. So the horizon is now the backup's start after all, but at most the later of the
+leader's time and the oldest listed id. A clock that was ahead still stops no new id. Such an id can run again only if, in addition to the chain of restores, a clock is wrong.
+The old backup holds nothing that could exclude this.

@@ -154,12 +154,16 @@ public final class DatabaseImport {
         }
     }
 
-    /** R8: a backup of an earlier release may state no horizon. It then has one for bare UUIDs, below both its start and its list. */
+    /**
+     * R8: a backup of an earlier release may state no horizon. Its start is then the horizon of bare UUIDs. A start in the future
+     * is lowered to the present, as far as the list covers that period.
+     */
     private static void recordHorizons(Decision decision, Request request, PendingImport pending) {
         long statedMillis = pending.getUnlistedIssueTimeMs();
+        long listedMillis = pending.hasOldestListedTimeMs() ? pending.getOldestListedTimeMs() : Long.MAX_VALUE;
         long derivedMillis = Math.min(
                 request.getRestorePage().getBackupTimeMs(),
-                pending.hasOldestListedTimeMs() ? pending.getOldestListedTimeMs() : Long.MAX_VALUE);
+                Math.max(listedMillis, decision.getWallTime().millis() - 1));
         RestoredDatabases.recordRestore(
                 decision.getView(),
                 decision.getBatch(),

@@ -15,6 +15,7 @@ import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.EpochPosition;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetOutcome;
@@ -134,11 +135,14 @@ class RestoredOutcomeTest extends BackupTestBase {
      * of the restored commits, and can hold the refusal of an older id.
      */
     @Test
-    void backupOfAnEarlierReleaseThatListsOnlyAnOlderIdRepeatsNoCommit() {
+    void backupOfAnEarlierReleaseThatListsOnlyAnOlderIdRepeatsNoMutation() {
         String refusedId = fixture.newRequest().getRequestId();
         fixture.environment.runFor(Duration.ofMinutes(1));
         Request.Builder commit = fixture.newCommit("first");
         leader.execute(commit);
+        Request.Builder tag = fixture.newRequest()
+                .setCreateTag(CreateTag.newBuilder().setName("first").setVersion(1));
+        assertThat(leader.execute(tag).hasFailure()).isFalse();
         fixture.environment.runFor(Duration.ofMinutes(1));
         createBackup(DATABASE);
 
@@ -148,6 +152,9 @@ class RestoredOutcomeTest extends BackupTestBase {
                         ? content
                         : content.clearFutureRequestIds().addFutureRequestIds(refusedId));
 
+        // No manifest has the id of the tag.
+        assertThat(leader.execute(tag.setDatabase("copy")).getFailure().getCode())
+                .isEqualTo(FailureCode.LEDGER_EXPIRED);
         assertThat(leader.execute(commit.setDatabase("copy")).getFailure().getCode())
                 .isEqualTo(FailureCode.LEDGER_EXPIRED);
     }
