@@ -37,6 +37,23 @@ The listing had a purpose: a store can be slow for one key, and the marker is in
 A rotation writes both copies and then checks the previous marker, on one connection, so both are on the same server. The spare is older by one write. If a read takes 100 to 200 ms, the node reads the other copy,
 and prefers it if it answers first. As before, that hedge confirms no write that has a connection of its own. If both keys are slow, writes wait, as they did when the key and the listing were slow.
 
+## Measurements
+
+Commit `93451ef9` and its parent alternated on a fresh 32-core AMD EPYC virtual machine. Each run is `bin/varve bench fleet --block-size 65536 --rate 8000 --custom-endpoint --warmup 15s --duration 20s`,
+which is shorter than the baseline's runs. No request failed or was uncertain, and verification found no violation.
+
+| Build | p50 ms | p99 ms | Slowest, ms | USD/M | Listings a commit | Node µs | CPU seconds that the host withheld |
+|---|---|---|---|---|---|---|---|
+| Parent | 175.5 | 12,919 | 15,319 | 2.718 | 0.248 | 1,261 | 189 |
+| | 101.3 | 145.3 | 208 | 2.399 | 0.197 | 1,073 | 1 |
+| | 100.2 | 146.7 | 190 | 2.495 | 0.217 | 1,059 | 1 |
+| HEAD and two copies | 91.0 | 143.1 | 194 | 1.489 | 0.002 | 1,163 | 72 |
+| | 86.1 | 132.1 | 189 | 1.478 | 0.002 | 988 | 2 |
+| | 84.7 | 130.1 | 174 | 1.481 | 0.002 | 956 | 1 |
+
+The host disturbed the first run of each build, so the parent's 12.9 s is no evidence of a gain. In the other runs, the median and the p99 fell by about 15 ms, and the bill by about 40%.
+The two changes were not timed separately. HEAD and GET have the same price, so the lower bill comes from the listings. The lower latency depends on the simulator's profile, in which HEAD takes 10 ms and GET 25.
+
 ## Related changes
 
 - `varve up` declares its simulator `managed=true`, because it stands in for Amazon S3. That is no gain for any deployment. Its record of the store's last URI now ignores settings, or the new parameter would have caused an adoption.
