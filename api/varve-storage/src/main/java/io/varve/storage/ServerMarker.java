@@ -267,7 +267,7 @@ final class ServerMarker {
 
     private synchronized void preferSpare(Copies copies) {
         if (copies.equals(current)) {
-            current = new Copies(copies.spare(), copies.preferred());
+            current = new Copies(/* preferred= */ copies.spare(), /* spare= */ copies.preferred());
         }
     }
 
