@@ -28,6 +28,11 @@ public final class DamagedObjectFuzzer {
                 .toList();
     }
 
+    /** Jazzer instruments each class when it is loaded, which must not count toward the timeout of the first input. */
+    public static void fuzzerInitialize() {
+        fuzzerTestOneInput(getSeeds().get(0));
+    }
+
     public static void fuzzerTestOneInput(byte[] input) {
         if (input.length < HEADER_BYTES) {
             return;

@@ -32,6 +32,11 @@ public final class RequestFuzzer {
                 .toList();
     }
 
+    /** Jazzer instruments each class when it is loaded, which must not count toward the timeout of the first input. */
+    public static void fuzzerInitialize() {
+        fuzzerTestOneInput(getSeeds().get(0));
+    }
+
     public static void fuzzerTestOneInput(byte[] input) {
         RequestBatch batch;
         try {
