@@ -62,6 +62,19 @@ In the runs with raw blocks, commits removed 0.93 to 0.94 blocks for each added 
 - **The workers are late.** With reads they used 8 to 10 cores, or 15 with typed rows, and were 23 to 48 ms late at the p99, against 5 to 8 ms in the control. So part of the ratio to the control is the generator's. The cause was not profiled.
 - **`--rows` with the small cache has no result.** Its only run was stopped after 237 s, when the time for measurements ended, before it had reached verification.
 
+### After the fixes of format version 3
+
+The default slice on `edb14f9b`, alternating with the baseline, on a host that withheld much more CPU time. No run had a violation, and the two builds do not differ in the calm runs.
+
+| Build | Withheld CPU seconds | p99 ms | Failed, uncertain | USD/M | Node µs |
+|---|---|---|---|---|---|
+| Baseline | 1,169 | Infinite | 30,328, 1,934 | 1.376 | 1,023 |
+| New | 1,210 | 6,398 | 244, 0 | 1.321 | 963 |
+| Baseline | 1,433 | Infinite | 91,729, 5,796 | 1.345 | 1,045 |
+| New | 455 | 123.9 | 0, 0 | 1.285 | 1,016 |
+| Baseline | 369 | 122.4 | 0, 0 | 1.286 | 1,011 |
+| New | 361 | 124.3 | 0, 0 | 1.285 | 1,014 |
+
 ## Decisions
 
 **`managed=true` needs exactly one endpoint.** Several endpoints are independent servers that an operator runs, and their markers also tie them together. So a benchmark on several simulators

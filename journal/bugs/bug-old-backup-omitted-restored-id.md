@@ -11,4 +11,4 @@ Ids that name a cluster occur only in backups that state their horizon. Using th
 
 That left the unlisted ids without a manifest: those of expired versions, tags and expiries. So the horizon is now the backup's start after all, but at most the later of the
 leader's time and the oldest listed id. A clock that was ahead still stops no new id. Such an id can run again only if, in addition to the chain of restores, a clock is wrong.
-The old backup holds nothing that could exclude this.
+That case is an expected failure. The old backup holds nothing that identifies such an id, so the only fix is to refuse every unknown bare UUID in that database.

@@ -31,6 +31,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R8, R10: request ids and log positions that reach a restored database from its source. */
 class RestoredOutcomeTest extends BackupTestBase {
@@ -136,6 +137,18 @@ class RestoredOutcomeTest extends BackupTestBase {
      */
     @Test
     void backupOfAnEarlierReleaseThatListsOnlyAnOlderIdRepeatsNoMutation() {
+        verifyBackupThatListsOnlyAnOlderId(Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the backup's time covers the ids that it omits",
+            withExceptions = AssertionError.class)
+    void suchABackupRepeatsNoMutationIfItsClockWasBehind() {
+        verifyBackupThatListsOnlyAnOlderId(Duration.ofHours(1));
+    }
+
+    private void verifyBackupThatListsOnlyAnOlderId(Duration clockLag) {
         String refusedId = fixture.newRequest().getRequestId();
         fixture.environment.runFor(Duration.ofMinutes(1));
         Request.Builder commit = fixture.newCommit("first");
@@ -147,7 +160,7 @@ class RestoredOutcomeTest extends BackupTestBase {
         createBackup(DATABASE);
 
         restoreAsEarlierRelease(
-                fixture.environment.currentTimeMillis(),
+                fixture.environment.currentTimeMillis() - clockLag.toMillis(),
                 content -> content.getFutureRequestIdsCount() == 0
                         ? content
                         : content.clearFutureRequestIds().addFutureRequestIds(refusedId));

@@ -1,0 +1,118 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their figures, and what failed. An entry describes the code of its time, and
+[the manual](../docs/README.md) describes the present. [bugs/](bugs) has an entry for each bug.
+
+## Outcomes and safety
+
+- [Why outcomes belong to jobs](jobs.md)
+- [Why the ledger is keyed by issue time](ledger.md)
+- [How leases expire and uploads are reclaimed](leases.md)
+- [Tolerating one wrong clock](clocks.md)
+- [Why offsets are part of a version](consumer-offsets.md)
+- [Restore by lineage, and expiry without reference counts](restore-and-expiry.md)
+- [Erasing expired values](erasure.md)
+- [Usage and policies](policies.md)
+- [Online backup](backup.md)
+- [Tokens, TLS and HTTP](security.md)
+- [Cancellation in Python](python-cancellation.md)
+- [The asynchronous change feed](change-feed.md)
+- [Commits from a pipe](pipes.md)
+- [Connections and request ids name their cluster](cluster-ids.md)
+- [A store declares its cluster and its locations](store-identity.md)
+- [Clients witness a rollback](rollback-witness.md)
+- [Removals name what their caller saw](conditional-removals.md)
+- [A superseded run has its own outcome](superseded.md)
+- [Upgrades stop all nodes](upgrades.md)
+
+## The log and the store
+
+- [Why databases share a log](shards.md)
+- [Why leaders are fenced by seals](seals.md)
+- [One log stream for each node](log-streams.md)
+- [Serial, pipelined and hedged log writes](write-policy.md)
+- [Confirming a write by reading it](read-backs.md)
+- [Several keys for one log slot](slot-keys.md)
+- [A store that is slow for some keys](slow-keys.md)
+- [One budget for speculation](speculation.md)
+- [A log on a quorum of zonal stores](zonal-log.md)
+- [Inline against uploaded blocks](inline-blocks.md)
+- [Writing a large block once](shared-uploads.md)
+- [The index](index.md)
+- [Why a large commit runs in steps](large-commits.md)
+- [What grew with size and age](size-and-age.md)
+- [The S3 adapter uses the SDK's signer over its own Netty connections](s3-client.md)
+- [Real stores: a check for operators, Azure and S3 Express](cloud-stores.md)
+- [The filesystem adapter swaps with revocable claims](filesystem-adapter.md)
+- [Store failures reach the log, the metrics and the caller](store-errors.md)
+- [Checking the marker by HEAD](marker-by-head.md)
+
+## Failover, placement and overload
+
+- [Shortening failovers](failover.md)
+- [Placement and failure detection without a master](placement.md)
+- [Placing shards by load, health and proven capacity](load-placement.md)
+- [Telling a silent leader from a slow store](client-failure-detection.md)
+- [One flow controller in the client](client-flow-control.md)
+- [One pool and one fair queue](flow-control.md)
+- [Overload](overload.md)
+- [Isolating the tenants of a shard](isolation.md)
+- [Stability under overload](stability.md)
+- [Large blocks on a limited network](network-saturation.md)
+- [Log streams and placement on real machines](real-machines.md)
+- [Memory that a sender holds](sender-memory.md)
+- [Shards leave nodes that have lost a part of the store](shard-evacuation.md)
+
+## Speed
+
+- [CPU for each commit](commit-cpu.md)
+- [Few busy threads](threading.md)
+- [Batching requests on gRPC streams](rpc-batching.md)
+- [Compiler and collector options](jvm-options.md)
+- [Scanning blocks at 1 GB/s](block-scans.md)
+- [How an import is pipelined](import-pipeline.md)
+- [Monitoring without cost on the commit path](monitoring.md)
+
+## Tables
+
+- [Typed tables: exact values and repeatable scans](tables-design.md)
+- [Column types, validation and schema changes](table-types.md)
+- [How table transactions detect conflicts](table-transactions.md)
+- [Table work on nodes](table-work-on-nodes.md)
+- [The speed of import and scan](tables-speed.md)
+- [Encoding and fetching columns separately](column-encoding.md)
+- [Reading CSV with one parser](csv.md)
+- [The Python client and one-call appends](python-client.md)
+- [A table handle binds its column names](column-binding.md)
+
+## Measuring
+
+- [Baseline](baseline.md)
+- [Measuring a bad day](disturbance-baseline.md)
+- [The load generator](load-generator.md)
+- [Keeping the store simulator out of the measurements](store-simulator.md)
+- [Measuring peers fairly](peers.md)
+- [The figures of release 0.1.0](release-0.1.0-figures.md)
+- [Benchmarks with blocks of the real size](real-size-benchmarks.md)
+- [A benchmark for many machines](many-machines.md)
+
+## Testing and reviews
+
+- [Modules, the public API and the testkit](layout.md)
+- [CI in parallel stages](parallel-ci.md)
+- [The history checker](history-checker.md)
+- [One model test of the whole product](model-test.md)
+- [A black-box audit of the promises](audit.md)
+- [Design and usability review](design-review.md)
+- [Statements that contradicted each other](contradictions.md)
+- [Bugs found by the fault tests](bugs-found-by-fault-tests.md)
+- [Bugs found by simulation](bugs-found-by-simulation.md)
+
+## Leads that were examined
+
+- [Leads about the log and backups](leads-backups.md)
+- [Leads about identity that gave no new bug](leads-identity.md)
+- [Leads about memory and maintenance that needed no fix of their own](leads-maintenance.md)
+- [Leads about outcomes that led to no fix](leads-outcomes.md)
+- [Leads about failover and overload](leads-stability.md)
+- [Leads about values that needed no change](leads-values.md)
