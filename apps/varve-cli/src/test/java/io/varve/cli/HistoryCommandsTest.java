@@ -271,20 +271,27 @@ class HistoryCommandsTest {
     void fsckFindsTheStoreAndReportsMissingStagedBlock() {
         try (Transaction transaction = database.beginTransaction();
                 ObjectStore store = cluster.openStore()) {
+            // The tests share a store, which can hold uploads of the others.
+            List<String> earlierKeys = listUploads(store);
             transaction.stageBlock("events", new byte[100]);
             transaction.createSavepoint();
             assertThat(runJson("fsck").parseJson(0).get("findings")).isEmpty();
 
-            store.delete(List.of(store.list("shards/0/data/", null)
-                            .join()
-                            .entries()
-                            .get(0)
-                            .key()))
-                    .join();
+            List<String> stagedKeys = listUploads(store).stream()
+                    .filter(key -> !earlierKeys.contains(key))
+                    .toList();
+            assertThat(stagedKeys).isNotEmpty();
+            store.delete(stagedKeys).join();
 
             assertThat(runJson("fsck").parseJson(1).get("missing_block_count").asLong())
                     .isEqualTo(1);
         }
+    }
+
+    private static List<String> listUploads(ObjectStore store) {
+        return store.list("shards/0/data/", null).join().entries().stream()
+                .map(entry -> entry.key())
+                .toList();
     }
 
     private List<String> listVersions() {
