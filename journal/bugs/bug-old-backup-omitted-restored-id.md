@@ -11,4 +11,16 @@ Ids that name a cluster occur only in backups that state their horizon. Using th
 
 That left the unlisted ids without a manifest: those of expired versions, tags and expiries. So the horizon is now the backup's start after all, but at most the later of the
 leader's time and the oldest listed id. A clock that was ahead still stops no new id. Such an id can run again only if, in addition to the chain of restores, a clock is wrong.
-That case is an expected failure. The old backup holds nothing that identifies such an id, so the only fix is to refuse every unknown bare UUID in that database.
+The same holds for a backup of 0.2.0, which lists no ids, and for a horizon that 0.4.0 stated without its own restore.
+
+The old backup holds nothing that identifies such an id, so both of those repairs are gone, and the restore reads no clock:
+
+| Backup | Horizon of bare UUIDs |
+|---|---|
+| Of this release | The one that it states. It states another for ids that name a cluster, so that a copy of a copy still runs those |
+| Of an earlier release, with a list, of a database that was never restored | Its oldest listed id. Releases 0.3.0 and 0.4.0 omit only older ones |
+| Any other | Unbounded |
+
+Every release has recorded a restore in the database's entry, which the backup copies. Refusing bare UUIDs after every old backup would have been simpler, but would stop
+HTTP workers after the usual restore of a 0.4.0 backup. The later of two clocks would stop nobody, but P3 must not depend on a clock. So in the last case the leaders
+refuse every unknown bare UUID in that database.

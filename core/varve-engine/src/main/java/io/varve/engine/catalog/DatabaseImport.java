@@ -135,6 +135,7 @@ public final class DatabaseImport {
     private static void finishImport(Decision decision, Request request, DatabaseEntry.Builder database) {
         String name = request.getDatabase();
         PendingImport pending = database.getPendingImport();
+        long unlistedBareTimeMillis = getUnlistedBareTimeMillis(database.build());
         database.setDropped(false)
                 .clearPendingImport()
                 .setImportPosition(decision.getLogPosition())
@@ -145,7 +146,12 @@ public final class DatabaseImport {
             KeyEntries.completeImport(decision, name, pending.getImportId());
             publishAfterDrop(decision, request, database, pending.getDroppedEntry());
         } else {
-            recordHorizons(decision, request, pending);
+            RestoredDatabases.recordRestore(
+                    decision.getView(),
+                    decision.getBatch(),
+                    name,
+                    unlistedBareTimeMillis,
+                    pending.getUnlistedIssueTimeMs());
             Databases.putDatabase(decision, name, database);
         }
         if (Retention.getHorizon(database.build()) > 0) {
@@ -154,22 +160,18 @@ public final class DatabaseImport {
         }
     }
 
-    /**
-     * R8: a backup of an earlier release may state no horizon. Its start is then the horizon of bare UUIDs. A start in the future
-     * is lowered to the present, as far as the list covers that period.
-     */
-    private static void recordHorizons(Decision decision, Request request, PendingImport pending) {
-        long statedMillis = pending.getUnlistedIssueTimeMs();
-        long listedMillis = pending.hasOldestListedTimeMs() ? pending.getOldestListedTimeMs() : Long.MAX_VALUE;
-        long derivedMillis = Math.min(
-                request.getRestorePage().getBackupTimeMs(),
-                Math.max(listedMillis, decision.getWallTime().millis() - 1));
-        RestoredDatabases.recordRestore(
-                decision.getView(),
-                decision.getBatch(),
-                request.getDatabase(),
-                statedMillis > 0 ? statedMillis : derivedMillis,
-                statedMillis);
+    /** R8: returns the latest issue time of a bare UUID that the backup of {@code source} may hold without listing it. */
+    private static long getUnlistedBareTimeMillis(DatabaseEntry source) {
+        PendingImport pending = source.getPendingImport();
+        if (pending.hasUnlistedBareIssueTimeMs()) {
+            return pending.getUnlistedBareIssueTimeMs();
+        }
+        // The list of an earlier release is complete from its oldest id on, unless the source itself was restored.
+        // Nothing else in such a backup bounds the omitted ids without a clock.
+        boolean hasList = pending.hasOldestListedTimeMs() || pending.getUnlistedIssueTimeMs() > 0;
+        return hasList && source.getImportPosition() == 0
+                ? Math.max(pending.getUnlistedIssueTimeMs(), pending.getOldestListedTimeMs())
+                : RestoredDatabases.UNBOUNDED_TIME_MILLIS;
     }
 
     /** Publishes a restore of the backup's latest version, above every version that the name has had (P2). */
@@ -220,6 +222,9 @@ public final class DatabaseImport {
             BackupPage content = BackupPage.parseFrom(page.getEntries());
             pending.setUnlistedIssueTimeMs(
                     Math.max(pending.getUnlistedIssueTimeMs(), content.getUnlistedIssueTimeMs()));
+            if (content.hasUnlistedBareIssueTimeMs()) {
+                pending.setUnlistedBareIssueTimeMs(content.getUnlistedBareIssueTimeMs());
+            }
             // The ledger of this cluster has the true outcomes of its own backup.
             if (!pending.hasDroppedEntry()) {
                 for (String text : content.getFutureRequestIdsList()) {
@@ -248,9 +253,9 @@ public final class DatabaseImport {
                     }
                     continue;
                 }
-                if (family == Family.MANIFESTS) {
-                    importOutcome(
-                            Versions.MANIFESTS.parseValue(entry.getValue()), requireNonNull(database), pending, ledger);
+                if (family == Family.MANIFESTS && pending.hasDroppedEntry()) {
+                    checkLatestCommit(
+                            Versions.MANIFESTS.parseValue(entry.getValue()), requireNonNull(database), ledger);
                 }
                 byte[] key = DatabaseExport.encodeKey(request.getDatabase(), entry);
                 ByteString value = importValue(decision, page, family, entry.getValue(), locations);
@@ -285,18 +290,9 @@ public final class DatabaseImport {
                         .toList());
     }
 
-    private static void importOutcome(
-            Manifest manifest, DatabaseEntry database, PendingImport.Builder pending, Ledger ledger) {
-        if (pending.hasDroppedEntry()) {
-            if (manifest.getVersion() == database.getVersion() && ledger.deniesCommit(manifest)) {
-                throw newDivergenceRefusal(database);
-            }
-        } else if (!manifest.getRequestId().isEmpty()) {
-            // R8: a backup of an earlier release has only bare UUIDs, and its list can omit some above its horizon.
-            RequestId id = RequestId.parse(manifest.getRequestId());
-            if (id.clusterId().isEmpty()) {
-                ledger.recordUnknownOutcome(id);
-            }
+    private static void checkLatestCommit(Manifest manifest, DatabaseEntry database, Ledger ledger) {
+        if (manifest.getVersion() == database.getVersion() && ledger.deniesCommit(manifest)) {
+            throw newDivergenceRefusal(database);
         }
     }
 

@@ -34,7 +34,8 @@ public final class LedgerExport {
                 view, requireNonNull(previous.nextKey).toByteArray());
         BackupPage.Builder page = BackupPage.newBuilder();
         long unlistedTimeMillis =
-                Math.max(ShardCounter.LEDGER_HORIZON.get(view), RestoredDatabases.getHorizon(view, database)) - 1;
+                Math.max(ShardCounter.LEDGER_HORIZON.get(view), RestoredDatabases.getNamedIdHorizon(view, database))
+                        - 1;
         long count = previous.scannedCount;
         for (; cursor.next(); count++) {
             RequestId id = RequestLedger.decodeId(cursor.getKey());
@@ -49,8 +50,9 @@ public final class LedgerExport {
                 page.addFutureRequestIds(id.toString());
             }
         }
-        // Zero denotes a backup of an earlier release.
-        return new Step(
-                page.setUnlistedIssueTimeMs(Math.max(1, unlistedTimeMillis)).build(), null, count);
+        page.setUnlistedIssueTimeMs(Math.max(0, unlistedTimeMillis))
+                .setUnlistedBareIssueTimeMs(
+                        Math.max(page.getUnlistedIssueTimeMs(), RestoredDatabases.getHorizon(view, database) - 1));
+        return new Step(page.build(), null, count);
     }
 }

@@ -141,7 +141,8 @@ public final class RequestLedger {
         return new FailureException(
                 FailureCode.LEDGER_EXPIRED,
                 "Database '" + database + "' was restored from a backup, and request " + id
-                        + " may have run in the source of that backup. It will not run here");
+                        + " may have run in the source of that backup. It will not run here"
+                        + (id.clusterId().isEmpty() ? ". Give new requests an id of the form UUID@CLUSTER_ID" : ""));
     }
 
     /** Fails with {@code LEDGER_EXPIRED} if {@code id} is below the horizon (R8). */

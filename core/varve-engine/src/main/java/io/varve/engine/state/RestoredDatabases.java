@@ -16,6 +16,9 @@ public final class RestoredDatabases {
     /** Denotes the restore of a cluster. No database has this name. */
     public static final String ALL_DATABASES = "";
 
+    /** Later than the issue time of any id, which has 48 bits. */
+    public static final long UNBOUNDED_TIME_MILLIS = 1L << 48;
+
     private static final StateFamily<RestoreHorizons> ENTRIES =
             new StateFamily<>(Family.SHARD, RestoreHorizons.parser());
     /** Follows the code of {@link ShardCounter#RESTORE_HORIZON}. */
@@ -45,11 +48,18 @@ public final class RestoredDatabases {
         return getEntry(view, database).getHorizonMs() > 0;
     }
 
-    /** Returns the highest restore horizon of {@code database} and its cluster, or 0 if neither was restored. */
+    /** Returns the higher restore horizon for bare UUIDs of {@code database} and its cluster, or 0 if neither was restored. */
     public static long getHorizon(IndexView view, String database) {
         return Math.max(
                 getEntry(view, ALL_DATABASES).getHorizonMs(),
                 getEntry(view, database).getHorizonMs());
+    }
+
+    /** Like {@link #getHorizon}, for ids that name a cluster. */
+    public static long getNamedIdHorizon(IndexView view, String database) {
+        return Math.max(
+                getEntry(view, ALL_DATABASES).getNamedIdHorizonMs(),
+                getEntry(view, database).getNamedIdHorizonMs());
     }
 
     /** Returns whether {@code id} is below the restore horizon of {@code database} or its cluster. */

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.DatabaseRestore;
 import io.varve.engine.format.BackupPage;
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.RequestId;
@@ -31,7 +32,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R8, R10: request ids and log positions that reach a restored database from its source. */
 class RestoredOutcomeTest extends BackupTestBase {
@@ -94,15 +94,7 @@ class RestoredOutcomeTest extends BackupTestBase {
         Request.Builder refused =
                 fixture.newCommit("first").setRequestId(commit.getRequestId()).setDatabase("copy");
         if (isCopiedTwice) {
-            Testbed second = ClusterBackupTest.newTestbed(fixture);
-            fixture.environment.await(Backup.createBackup(
-                    fixture.connectStore(), second.connectStore("backup"), "copy", fixture.environment, newProgress()));
-            fixture.environment.await(DatabaseRestore.restoreDatabase(
-                    second.connectStore("restore"),
-                    null,
-                    new DatabaseRestore.Destination("other", "second", newPageSender(Integer.MAX_VALUE)),
-                    fixture.environment,
-                    newProgress()));
+            copyThroughBackup("copy", "second");
             refused.setDatabase("second");
         }
 
@@ -141,9 +133,6 @@ class RestoredOutcomeTest extends BackupTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the backup's time covers the ids that it omits",
-            withExceptions = AssertionError.class)
     void suchABackupRepeatsNoMutationIfItsClockWasBehind() {
         verifyBackupThatListsOnlyAnOlderId(Duration.ofHours(1));
     }
@@ -162,7 +151,7 @@ class RestoredOutcomeTest extends BackupTestBase {
         restoreAsEarlierRelease(
                 fixture.environment.currentTimeMillis() - clockLag.toMillis(),
                 content -> content.getFutureRequestIdsCount() == 0
-                        ? content
+                        ? setImportPosition(content)
                         : content.clearFutureRequestIds().addFutureRequestIds(refusedId));
 
         // No manifest has the id of the tag.
@@ -170,6 +159,57 @@ class RestoredOutcomeTest extends BackupTestBase {
                 .isEqualTo(FailureCode.LEDGER_EXPIRED);
         assertThat(leader.execute(commit.setDatabase("copy")).getFailure().getCode())
                 .isEqualTo(FailureCode.LEDGER_EXPIRED);
+    }
+
+    /** Every release has recorded a restore in the database's entry. */
+    private static BackupPage.Builder setImportPosition(BackupPage.Builder content) {
+        for (BackupPage.Entry.Builder entry : content.getEntriesBuilderList()) {
+            if (entry.getFamilyIndex() == 0) {
+                entry.setValue(ObjectFormat.parseMessage("entry", entry.getValue(), DatabaseEntry.parser()).toBuilder()
+                        .setImportPosition(1)
+                        .build()
+                        .toByteString());
+            }
+        }
+        return content;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupThatListsNoIdRepeatsNoMutationIfItsClockWasBehind(boolean isCopiedTwice) {
+        Request.Builder tag = fixture.newRequest()
+                .setCreateTag(CreateTag.newBuilder().setName("first").setVersion(0));
+        assertThat(leader.execute(tag).hasFailure()).isFalse();
+        createBackup(DATABASE);
+        restoreAsEarlierRelease(1, BackupPage.Builder::clearFutureRequestIds);
+        if (isCopiedTwice) {
+            copyThroughBackup("copy", "second");
+        }
+        String database = isCopiedTwice ? "second" : "copy";
+
+        assertThat(leader.execute(tag.setDatabase(database)).getFailure().getCode())
+                .isEqualTo(FailureCode.LEDGER_EXPIRED);
+        assertThat(leader.execute(fixture.newCommit("bare").setDatabase(database))
+                        .getFailure()
+                        .getMessage())
+                .contains("UUID@CLUSTER_ID");
+        assertThat(leader.execute(receiveIn(
+                                RESTORED_ID,
+                                issueIn(RESTORED_ID, fixture.newCommit("new").setDatabase(database))))
+                        .hasReceipt())
+                .isTrue();
+    }
+
+    private void copyThroughBackup(String source, String destination) {
+        Testbed backup = ClusterBackupTest.newTestbed(fixture);
+        fixture.environment.await(Backup.createBackup(
+                fixture.connectStore(), backup.connectStore("backup"), source, fixture.environment, newProgress()));
+        fixture.environment.await(DatabaseRestore.restoreDatabase(
+                backup.connectStore("restore"),
+                null,
+                new DatabaseRestore.Destination("other", destination, newPageSender(Integer.MAX_VALUE)),
+                fixture.environment,
+                newProgress()));
     }
 
     @Test
@@ -278,7 +318,8 @@ class RestoredOutcomeTest extends BackupTestBase {
         restoreDatabase(new DatabaseRestore.Destination(RESTORED_ID, "copy", (database, page) -> {
             BackupPage.Builder content =
                     ObjectFormat.parseMessage("page", page.getEntries(), BackupPage.parser()).toBuilder()
-                            .clearUnlistedIssueTimeMs();
+                            .clearUnlistedIssueTimeMs()
+                            .clearUnlistedBareIssueTimeMs();
             ByteString entries = editor.apply(content).build().toByteString();
             return newPageSender(Integer.MAX_VALUE)
                     .sendPage(
