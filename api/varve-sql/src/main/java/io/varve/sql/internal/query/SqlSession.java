@@ -181,7 +181,9 @@ public final class SqlSession implements AutoCloseable {
     /** Executes {@code sql}, and meanwhile passes its completed fraction to {@code progress}. An interrupt cancels it. */
     public void executeWithProgress(String sql, DoubleConsumer progress) {
         execute("SET enable_progress_bar = true; SET enable_progress_bar_print = false");
-        try (DuckDBPreparedStatement statement = (DuckDBPreparedStatement) connection.createStatement()) {
+        // A statement that fails closes itself, so another one reads the connection's progress.
+        try (Statement statement = connection.createStatement();
+                DuckDBPreparedStatement monitor = (DuckDBPreparedStatement) connection.createStatement()) {
             FutureTask<Boolean> execution = new FutureTask<>(() -> statement.execute(sql));
             new Thread(execution, "varve-sql").start();
             while (true) {
@@ -189,10 +191,10 @@ public final class SqlSession implements AutoCloseable {
                     execution.get(100, TimeUnit.MILLISECONDS);
                     return;
                 } catch (TimeoutException e) {
-                    progress.accept(Math.max(0, statement.getQueryProgress().getPercentage() / 100));
+                    progress.accept(Math.max(0, monitor.getQueryProgress().getPercentage() / 100));
                 } catch (InterruptedException e) {
-                    statement.cancel();
                     Thread.currentThread().interrupt();
+                    statement.cancel();
                     throw new IllegalStateException("The command was interrupted", e);
                 }
             }
