@@ -34,6 +34,19 @@ record DatabaseState(Map<String, TableState> tables, long offset) {
         return versions.get(versions.size() - 1);
     }
 
+    /** Returns whether one of {@code versions} added {@code table} with {@code column}. */
+    static boolean wasCreatedWith(List<DatabaseState> versions, String table, String column) {
+        for (int index = 1; index < versions.size(); index++) {
+            TableState state = versions.get(index).tables.get(table);
+            if (state != null
+                    && !versions.get(index - 1).tables.containsKey(table)
+                    && state.columns.stream().map(Column::name).anyMatch(column::equals)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     Digest computeDigest() {
         return new Digest(
                 new TreeMap<>(Maps.transformValues(tables, table -> TableDigest.ofRows(table.columns, table.rows))),

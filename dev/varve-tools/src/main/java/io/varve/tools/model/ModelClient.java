@@ -14,6 +14,7 @@ import io.varve.client.VarveClient;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.runtime.Futures;
 import io.varve.table.RewriteResult;
+import io.varve.table.SchemaChangedException;
 import io.varve.table.TableException;
 import io.varve.table.WriteOptions;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One thread's client of a tenant. It brings each mutation to a final outcome, as an application would. */
@@ -33,6 +35,8 @@ record ModelClient(Tenant tenant, VarveClient client, SplittableRandom random, R
             "The schema is incompatible|The table has no column|already exists|The upsert lacks column|restored the database"
                     // Only the optional columns are dropped and added again.
                     + "|took the name '[abc]'");
+
+    private static final Pattern REUSED_NAME = Pattern.compile("column of table '(\\w+)' took the name '(\\w+)'");
 
     Database getDatabase() {
         return client.getDatabase(tenant.name);
@@ -103,9 +107,26 @@ record ModelClient(Tenant tenant, VarveClient client, SplittableRandom random, R
         } else if ((error instanceof TableException || error instanceof IllegalArgumentException)
                 && TABLE_CONFLICT.matcher(String.valueOf(error.getMessage())).find()) {
             report.countEvent("error.table_conflict");
+        } else if (error instanceof SchemaChangedException) {
+            requireRecreatedColumn(error);
         } else {
             throw error;
         }
+    }
+
+    /** A rename draws a new name. So that name denotes a second column only if an append recreated its table with it. */
+    private void requireRecreatedColumn(RuntimeException error) {
+        Matcher names = REUSED_NAME.matcher(String.valueOf(error.getMessage()));
+        if (!names.find()) {
+            throw error;
+        }
+        long version = retryDuringOutage(this::getLatestSnapshot).getVersion();
+        tenant.history.recordCheck(error.toString(), version, states -> {
+            if (!DatabaseState.wasCreatedWith(states, names.group(1), names.group(2))) {
+                throw new ModelViolation("no table was created with that column");
+            }
+        });
+        report.countEvent("error.recreated_column");
     }
 
     /** Repeats a call that is safe to repeat, for as long as faults can keep the cluster from answering. */
