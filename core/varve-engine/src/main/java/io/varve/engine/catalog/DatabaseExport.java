@@ -3,11 +3,9 @@ package io.varve.engine.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.format.BackupPage;
-import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.ReceiptRecord;
 import io.varve.engine.index.Cursor;
@@ -17,19 +15,11 @@ import io.varve.engine.state.Keys;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
-import io.varve.protocol.v1.Manifest;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the index entries of one database as pages for {@link DatabaseImport}. */
 public final class DatabaseExport {
-    /** The order is part of the backup format. */
-    static final ImmutableList<Family> FAMILIES = ImmutableList.<Family>builder()
-            .add(Family.DATABASES, Family.IDEMPOTENCY_KEYS)
-            .addAll(GarbageScan.ALL_FAMILIES)
-            .build();
-
     // Each of these sizes has weight 1, which is the mean weight of a page.
     private static final double PAGE_ENTRY_BYTES = 64 << 10;
     private static final double PAGE_STORED_BYTES = 4 << 20;
@@ -51,16 +41,16 @@ public final class DatabaseExport {
         public static final Step INITIAL = new Step(BackupPage.getDefaultInstance(), 0, true, 0, ByteString.EMPTY);
 
         public boolean isLast() {
-            return familyIndex == FAMILIES.size();
+            return familyIndex == DatabaseFamily.ALL.size();
         }
     }
 
     private DatabaseExport() {}
 
-    static Family getFamily(BackupPage.Entry entry) {
+    static DatabaseFamily getFamily(BackupPage.Entry entry) {
         return entry.getFamilyIndex() == HASHED_KEY_FAMILY_INDEX
-                ? Family.IDEMPOTENCY_KEYS
-                : FAMILIES.get(entry.getFamilyIndex());
+                ? DatabaseFamily.IDEMPOTENCY_KEYS
+                : DatabaseFamily.ALL.get(entry.getFamilyIndex());
     }
 
     /** Returns the latest commit time of {@code name} and a sample of its shard's other databases. */
@@ -84,16 +74,17 @@ public final class DatabaseExport {
         byte[] databaseKey = Keys.encode(name);
         BackupPage.Builder page = previous.isPageComplete ? BackupPage.newBuilder() : previous.page.toBuilder();
         double pageWeight = previous.isPageComplete ? 0 : previous.pageWeight;
-        Family family = FAMILIES.get(previous.familyIndex);
+        DatabaseFamily descriptor = DatabaseFamily.ALL.get(previous.familyIndex);
         byte[] startKey = previous.lastKey.isEmpty() ? databaseKey : Keys.append(previous.lastKey.toByteArray(), "");
-        Cursor cursor = view.scan(family, startKey, Keys.getPrefixEnd(databaseKey));
+        Cursor cursor = view.scan(descriptor.family, startKey, Keys.getPrefixEnd(databaseKey));
         long scannedBytes = 0;
         while (cursor.next()) {
             byte[] key = cursor.getKey();
             scannedBytes += key.length + cursor.getValue().size();
-            ByteString value = exportValue(view, name, family, key, cursor.getValue());
+            ByteString value = descriptor.exportValue(view, key, cursor.getValue());
             boolean isPageComplete = false;
-            if (value != null && !isOfPredecessor(family, key, value, firstVersion)) {
+            // The entries of a dropped database of the same name are omitted.
+            if (value != null && descriptor.getWrittenVersion(key, value) >= firstVersion) {
                 BackupPage.Entry entry = BackupPage.Entry.newBuilder()
                         .setFamilyIndex(previous.familyIndex)
                         .setKeySuffix(ByteString.copyFrom(key).substring(databaseKey.length))
@@ -113,17 +104,12 @@ public final class DatabaseExport {
         return new Step(page.build(), pageWeight, true, previous.familyIndex + 1, ByteString.EMPTY);
     }
 
-    /** Returns whether an entry belongs to a dropped database of the same name, and is omitted. */
-    private static boolean isOfPredecessor(Family family, byte[] key, ByteString value, long firstVersion) {
-        return family != Family.IDEMPOTENCY_KEYS && getWrittenVersion(family, key, value) < firstVersion;
-    }
-
     /** Keys outlive a drop, so those of a dropped database must still not apply again. Only their hashes and versions are kept. */
     public static BackupPage redactDroppedKeys(IndexView view, String name, BackupPage page) {
         long firstVersion = getFirstVersion(view, name);
         if (firstVersion == 0
                 || page.getEntriesCount() == 0
-                || FAMILIES.get(page.getEntries(0).getFamilyIndex()) != Family.IDEMPOTENCY_KEYS) {
+                || getFamily(page.getEntries(0)) != DatabaseFamily.IDEMPOTENCY_KEYS) {
             return page;
         }
         BackupPage.Builder redacted = page.toBuilder();
@@ -184,62 +170,6 @@ public final class DatabaseExport {
                 .toByteArray();
     }
 
-    /** Removes the log positions and object names, which mean nothing in another shard. Returns null to omit the entry. */
-    private static @Nullable ByteString exportValue(
-            IndexView view, String name, Family family, byte[] key, ByteString value) {
-        return switch (family) {
-            case DATABASES -> {
-                DatabaseEntry.Builder database = Databases.DATABASES.parseValue(value).toBuilder()
-                        .clearLogPosition()
-                        .clearImportPosition();
-                if (database.hasPreparedCommit()) {
-                    database.getPreparedCommitBuilder().clearFingerprint();
-                }
-                if (!database.getUsage().getNextCountKey().isEmpty()) {
-                    // That key contains the name, so the count starts again.
-                    database.clearUsage();
-                }
-                yield database.build().toByteString();
-            }
-            case IDEMPOTENCY_KEYS -> {
-                KeyEntry entry = KeyEntries.resolveValue(view, name, value);
-                yield entry.hasReceipt() ? entry.toByteString() : null;
-            }
-            case BLOCKS, REMOVED_BLOCKS ->
-                PreparedCommits.isUncommitted(view, key)
-                        ? null
-                        : Blocks.replaceLocation(
-                                family,
-                                value,
-                                Blocks.decodeBlock(family, value).getLocation().toBuilder()
-                                        .clearObject()
-                                        .clearOffset()
-                                        .build());
-            case MANIFESTS -> {
-                // Position zero keeps a message of release 0.1.0 subject to redaction.
-                Manifest manifest = Versions.MANIFESTS.parseValue(value);
-                yield Versions.MANIFESTS.encodeValue(manifest.toBuilder()
-                        .setLogPosition(ErasureMigration.quotesPredicate(view, manifest) ? 0 : 1)
-                        .build());
-            }
-            default -> value;
-        };
-    }
-
-    private static long getWrittenVersion(Family family, byte[] key, ByteString value) {
-        return switch (family) {
-            case DATABASES -> Databases.DATABASES.parseValue(value).getVersion();
-            case BLOCKS, REMOVED_BLOCKS ->
-                Blocks.decodeBlock(family, value).getBlock().getAddedVersion();
-            case TABLE_HEADS -> Tables.HEADS.parseValue(value).getChangedVersion();
-            case OFFSET_HEADS -> Offsets.HEADS.parseValue(value).getVersion();
-            case TAGS -> Tags.TAGS.parseValue(value).getVersion();
-            case TABLE_DEFINITIONS, TABLE_METADATA, MANIFESTS, RESTORES, TAGGED_VERSIONS, OFFSETS, INSERTIONS ->
-                Versions.decodeVersion(key);
-            default -> throw new IllegalArgumentException("Family " + family + " is not exported");
-        };
-    }
-
     private static double computeWeight(BackupPage.Entry entry) {
         LocatedBlock block = isBlock(entry) ? decodeBlock(entry) : LocatedBlock.getDefaultInstance();
         return entry.getSerializedSize() / PAGE_ENTRY_BYTES
@@ -248,10 +178,10 @@ public final class DatabaseExport {
     }
 
     private static boolean isBlock(BackupPage.Entry entry) {
-        return GarbageScan.BLOCK_FAMILIES.contains(getFamily(entry));
+        return DatabaseFamily.WITH_BLOCKS.contains(getFamily(entry));
     }
 
     private static LocatedBlock decodeBlock(BackupPage.Entry entry) {
-        return Blocks.decodeBlock(getFamily(entry), entry.getValue());
+        return requireNonNull(getFamily(entry).decodeBlock(entry.getValue()));
     }
 }

@@ -17,6 +17,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -238,7 +239,8 @@ public final class DatabaseImport {
                 prefetchKeyEntries(decision.getView(), request.getDatabase(), content);
             }
             for (BackupPage.Entry entry : content.getEntriesList()) {
-                Family family = DatabaseExport.getFamily(entry);
+                DatabaseFamily descriptor = DatabaseExport.getFamily(entry);
+                Family family = descriptor.family;
                 checkPage(
                         page,
                         (family == Family.DATABASES) == (database == null),
@@ -258,7 +260,7 @@ public final class DatabaseImport {
                             Versions.MANIFESTS.parseValue(entry.getValue()), requireNonNull(database), ledger);
                 }
                 byte[] key = DatabaseExport.encodeKey(request.getDatabase(), entry);
-                ByteString value = importValue(decision, page, family, entry.getValue(), locations);
+                ByteString value = importValue(decision, page, descriptor, entry.getValue(), locations);
                 // The export omits the additions of an unfinished commit, but not its removals.
                 if (family == Family.REMOVED_BLOCKS
                         && Blocks.decodeLastRemoval(value)
@@ -285,7 +287,7 @@ public final class DatabaseImport {
         view.prefetchKeys(
                 Family.IDEMPOTENCY_KEYS,
                 content.getEntriesList().stream()
-                        .filter(entry -> DatabaseExport.getFamily(entry) == Family.IDEMPOTENCY_KEYS)
+                        .filter(entry -> DatabaseExport.getFamily(entry) == DatabaseFamily.IDEMPOTENCY_KEYS)
                         .map(entry -> DatabaseExport.encodeKey(name, entry))
                         .toList());
     }
@@ -304,29 +306,23 @@ public final class DatabaseImport {
     }
 
     private static ByteString importValue(
-            Decision decision, RestorePage page, Family family, ByteString value, Iterator<BlockLocation> locations) {
-        if (family == Family.MANIFESTS) {
-            Manifest manifest = Versions.MANIFESTS.parseValue(value);
-            return manifest.getLogPosition() == 0
-                    ? value
-                    : Versions.MANIFESTS.encodeValue(manifest.toBuilder()
-                            .setLogPosition(decision.getLogPosition())
-                            .build());
-        }
-        if (family == Family.TAGS) {
-            return Tags.importTag(decision, value);
-        }
-        if (!GarbageScan.BLOCK_FAMILIES.contains(family)) {
-            return value;
+            Decision decision,
+            RestorePage page,
+            DatabaseFamily descriptor,
+            ByteString value,
+            Iterator<BlockLocation> locations) {
+        LocatedBlock block = descriptor.decodeBlock(value);
+        if (block == null) {
+            return descriptor.importValue(decision, value);
         }
         checkPage(page, locations.hasNext(), "has fewer blocks than block entries");
-        BlockLocation expected = Blocks.decodeBlock(family, value).getLocation();
+        BlockLocation expected = block.getLocation();
         BlockLocation location = locations.next();
         checkPage(
                 page,
                 location.getSize() == expected.getSize() && location.getChecksum() == expected.getChecksum(),
                 "has a block whose checksum differs from its entry's");
-        return Blocks.replaceLocation(family, value, location);
+        return Blocks.replaceLocation(descriptor.family, value, location);
     }
 
     private static void checkPage(RestorePage page, boolean isValid, String detail) {

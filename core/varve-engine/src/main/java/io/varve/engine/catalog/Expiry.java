@@ -72,7 +72,7 @@ public final class Expiry {
                 .build();
         Retention remaining = new Retention(view, name, after);
         GarbageScan.Page garbage = new GarbageScan(view, name, after)
-                .readPage(GarbageScan.BLOCK_FAMILIES, estimate.getContinuation(), ESTIMATE_PAGE_ENTRIES);
+                .readPage(DatabaseFamily.WITH_BLOCKS, estimate.getContinuation(), ESTIMATE_PAGE_ENTRIES);
         GarbageScan current = new GarbageScan(view, name, before);
         List<BlockLocation> locations = current.getLocations(
                 garbage.entries().stream().filter(current::isNeeded).toList());

@@ -2,12 +2,10 @@ package io.varve.engine.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.index.Cursor;
-import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import io.varve.protocol.v1.BlockLocation;
@@ -19,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,23 +29,6 @@ import org.jspecify.annotations.Nullable;
  * retained one, so such an entry is never needed again (R14). Valid as long as its view.
  */
 final class GarbageScan {
-    static final ImmutableList<Family> BLOCK_FAMILIES = ImmutableList.of(Family.BLOCKS, Family.REMOVED_BLOCKS);
-
-    /** The order is part of the storage format, because a continuation starts with an index into this list. */
-    static final ImmutableList<Family> ALL_FAMILIES = ImmutableList.of(
-            Family.BLOCKS,
-            Family.REMOVED_BLOCKS,
-            Family.TABLE_DEFINITIONS,
-            Family.TABLE_HEADS,
-            Family.MANIFESTS,
-            Family.RESTORES,
-            Family.TAGS,
-            Family.TAGGED_VERSIONS,
-            Family.TABLE_METADATA,
-            Family.OFFSETS,
-            Family.OFFSET_HEADS,
-            Family.INSERTIONS);
-
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     /** Finding a span of a lineage costs about as much as this many entries. */
@@ -55,7 +37,7 @@ final class GarbageScan {
     /** A page also passes over up to this multiple of its entries in deleted ones. */
     private static final int HIDDEN_ENTRIES_PER_WORK = 16;
 
-    record Entry(Family family, ByteString key, ByteString value) {}
+    record Entry(DatabaseFamily descriptor, ByteString key, ByteString value) {}
 
     /** {@code continuation} is empty after the last page. */
     record Page(List<Entry> entries, List<Manifest> redactedManifests, ByteString continuation) {}
@@ -84,7 +66,7 @@ final class GarbageScan {
     }
 
     /** Returns the garbage among at most {@code maxWorkCount} entries from {@code continuation}, initially empty. */
-    Page readPage(List<Family> families, ByteString continuation, int maxWorkCount) {
+    Page readPage(List<DatabaseFamily> families, ByteString continuation, int maxWorkCount) {
         List<Entry> garbage = new ArrayList<>();
         List<Manifest> redactedManifests = new ArrayList<>();
         int firstIndex = continuation.isEmpty() ? 0 : Byte.toUnsignedInt(continuation.byteAt(0));
@@ -94,7 +76,7 @@ final class GarbageScan {
             ByteString suffix =
                     index == firstIndex && !continuation.isEmpty() ? continuation.substring(1) : ByteString.EMPTY;
             Cursor cursor = view.scan(
-                    families.get(index),
+                    families.get(index).family,
                     ByteString.copyFrom(databaseKey).concat(suffix).toByteArray(),
                     Keys.getPrefixEnd(databaseKey));
             while (cursor.nextIncludingHidden()) {
@@ -115,7 +97,7 @@ final class GarbageScan {
                 byteCount += entry.value().size();
                 if (!isNeeded(entry)) {
                     garbage.add(entry);
-                } else if (entry.family() == Family.MANIFESTS) {
+                } else if (entry.descriptor() == DatabaseFamily.MANIFESTS) {
                     redactManifest(entry).ifPresent(redactedManifests::add);
                 }
             }
@@ -126,8 +108,8 @@ final class GarbageScan {
     /** Returns the locations that {@code entries} reference. The entries of an unfinished commit are not references. */
     List<BlockLocation> getLocations(List<Entry> entries) {
         return entries.stream()
-                .filter(entry -> BLOCK_FAMILIES.contains(entry.family()))
-                .map(entry -> Blocks.decodeBlock(entry.family(), entry.value()))
+                .map(entry -> entry.descriptor().decodeBlock(entry.value()))
+                .filter(Objects::nonNull)
                 .filter(this::isCommitted)
                 .map(LocatedBlock::getLocation)
                 .toList();
@@ -138,30 +120,15 @@ final class GarbageScan {
             // An unfinished import only looks dropped.
             return database.hasPendingImport();
         }
-        byte[] key = entry.key().toByteArray();
-        return switch (entry.family()) {
-            case BLOCKS, REMOVED_BLOCKS ->
-                isBlockNeeded(
-                        Keys.decodeName(key, databaseKey.length), Blocks.decodeBlock(entry.family(), entry.value()));
-            case TABLE_DEFINITIONS, TABLE_METADATA ->
-                isDefinitionNeeded(Keys.decodeName(key, databaseKey.length), Versions.decodeVersion(key));
-            case MANIFESTS -> isManifestNeeded(Versions.decodeVersion(key));
-            case TABLE_HEADS ->
-                Tables.HEADS.parseValue(entry.value()).getChangedVersion() >= database.getFirstVersion();
-            case OFFSETS -> isOffsetNeeded(Keys.decodeName(key, databaseKey.length), Versions.decodeVersion(key));
-            case OFFSET_HEADS ->
-                isOffsetNeeded(
-                        Keys.decodeName(key, databaseKey.length),
-                        Offsets.HEADS.parseValue(entry.value()).getVersion());
-            case INSERTIONS -> Versions.decodeVersion(key) >= Retention.getHorizon(database);
-            case TAGS -> Tags.TAGS.parseValue(entry.value()).getVersion() >= database.getFirstVersion();
-            case RESTORES, TAGGED_VERSIONS -> Versions.decodeVersion(key) >= database.getFirstVersion();
-            default -> throw new IllegalArgumentException("Family " + entry.family() + " does not expire");
-        };
+        return entry.descriptor().isNeeded(this, entry.key().toByteArray(), entry.value());
+    }
+
+    DatabaseEntry getDatabase() {
+        return database;
     }
 
     /** A search by time needs the times at which the database began and at which each retained version ended. */
-    private boolean isManifestNeeded(long version) {
+    boolean isManifestNeeded(long version) {
         return version == database.getFirstVersion()
                 || retention.isRetained(version)
                 || retention.isRetained(version - 1);
@@ -183,7 +150,8 @@ final class GarbageScan {
         return Optional.of(redacted.build()).filter(result -> !result.equals(manifest));
     }
 
-    private boolean isBlockNeeded(String table, LocatedBlock block) {
+    boolean isBlockNeeded(byte[] key, LocatedBlock block) {
+        String table = Keys.decodeName(key, databaseKey.length);
         return !isCommitted(block)
                 || isInRetainedVersion(
                         block.getBlock().getAddedVersion(),
@@ -196,7 +164,9 @@ final class GarbageScan {
                                         .isPresent());
     }
 
-    private boolean isDefinitionNeeded(String table, long version) {
+    boolean isDefinitionNeeded(byte[] key) {
+        String table = Keys.decodeName(key, databaseKey.length);
+        long version = Versions.decodeVersion(key);
         return isInRetainedVersion(
                 version,
                 lineage -> findDefinition(table, lineage)
@@ -205,7 +175,8 @@ final class GarbageScan {
                         .isPresent());
     }
 
-    private boolean isOffsetNeeded(String offset, long version) {
+    boolean isOffsetNeeded(byte[] offsetKey, long version) {
+        String offset = Keys.decodeName(offsetKey, databaseKey.length);
         return retention.isRetained(version)
                 || isInRetainedVersion(
                         version,

@@ -72,13 +72,14 @@ public final class ReleaseQueue {
             return Optional.of(new Step(name, true, deletedBytes));
         }
         GarbageScan scan = new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name)));
-        GarbageScan.Page page = scan.readPage(GarbageScan.ALL_FAMILIES, entry.getContinuation(), maxEntryCount);
+        GarbageScan.Page page = scan.readPage(DatabaseFamily.RELEASED, entry.getContinuation(), maxEntryCount);
         Relocations.releaseBlocks(decision, scan.getLocations(page.entries()));
         Usage.releaseBlocks(decision, name, page.entries());
         for (GarbageScan.Entry garbage : page.entries()) {
-            decision.getBatch().delete(garbage.family(), garbage.key().toByteArray());
+            decision.getBatch()
+                    .delete(garbage.descriptor().family, garbage.key().toByteArray());
             deletedBytes.merge(
-                    garbage.family(),
+                    garbage.descriptor().family,
                     (long) garbage.key().size() + garbage.value().size(),
                     Long::sum);
         }

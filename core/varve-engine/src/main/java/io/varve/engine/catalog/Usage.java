@@ -119,9 +119,9 @@ public final class Usage {
         UsageEntry usage = getUsage(database);
         long releasedBytes = 0;
         for (GarbageScan.Entry entry : entries) {
-            if (GarbageScan.BLOCK_FAMILIES.contains(entry.family())
-                    && isCounted(usage, entry.key().toByteArray())) {
-                releasedBytes += getOwnedBytes(database, Blocks.decodeBlock(entry.family(), entry.value()));
+            LocatedBlock block = entry.descriptor().decodeBlock(entry.value());
+            if (block != null && isCounted(usage, entry.key().toByteArray())) {
+                releasedBytes += getOwnedBytes(database, block);
             }
         }
         if (releasedBytes > 0 && !database.getDropped()) {
@@ -141,7 +141,8 @@ public final class Usage {
         byte[] endKey = Keys.getPrefixEnd(Keys.encode(name));
         boolean isLastStep = true;
         NavigableMap<byte[], Long> sizesByKey = new TreeMap<>(Arrays::compareUnsigned);
-        for (Family family : GarbageScan.BLOCK_FAMILIES) {
+        for (DatabaseFamily descriptor : DatabaseFamily.WITH_BLOCKS) {
+            Family family = descriptor.family;
             Cursor cursor = decision.getView().scan(family, startKey, endKey);
             for (int entryCount = 0; cursor.next(); entryCount++) {
                 byte[] key = cursor.getKey();

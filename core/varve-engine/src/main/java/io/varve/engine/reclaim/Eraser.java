@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.SharedUploads;
 import io.varve.engine.block.SweepSchedule;
+import io.varve.engine.catalog.DatabaseFamily;
 import io.varve.engine.catalog.ErasureQueue;
 import io.varve.engine.format.ErasureEntry;
 import io.varve.engine.index.Family;
@@ -29,17 +30,12 @@ import org.jspecify.annotations.Nullable;
  * queued databases. A new leader repeats an unfinished purge, but finds its finished steps done. Confined to the event loop.
  */
 public final class Eraser {
-    /** The families whose values hold block metadata, table metadata or messages. Their keys start with the database. */
-    private static final ImmutableList<Family> PURGED_FAMILIES = ImmutableList.of(
-            Family.BLOCKS,
-            Family.REMOVED_BLOCKS,
-            Family.TABLE_DEFINITIONS,
-            Family.OFFSETS,
-            Family.OFFSET_HEADS,
-            Family.INSERTIONS,
-            Family.TABLE_METADATA,
-            Family.MANIFESTS,
-            Family.JOURNALS);
+    /** The families whose values hold tenant data. Their keys start with the database. */
+    private static final ImmutableList<Family> PURGED_FAMILIES = ImmutableList.<Family>builder()
+            .addAll(DatabaseFamily.listPurgedFamilies())
+            .add(Family.JOURNALS)
+            .build();
+
     /** Bounds the cost of frequent expiries. */
     private static final int SWEEP_INTERVALS_BETWEEN_PURGES = 4;
     /** Segments of format version 1 are repacked after this many decisions even without an erasure, which bounds the work of the next one. */
