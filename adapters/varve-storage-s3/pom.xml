@@ -58,6 +58,12 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-handler-proxy</artifactId>
     </dependency>
+    <!-- Netty then encrypts with BoringSSL, which needs far less CPU time than JDK 17 (journal/store-requests.md). -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>io.varve</groupId>
       <artifactId>varve-store-simulator</artifactId>

@@ -6,7 +6,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Passes every call to another store. A subclass overrides the operations that it observes or changes. */
+/**
+ * Passes every call to another store. A subclass overrides the operations that it observes or changes. The optional operations keep
+ * their defaults, which call the required ones, so that they cannot bypass a subclass.
+ */
 public abstract class ForwardingObjectStore implements ObjectStore {
     private final ObjectStore delegate;
 

@@ -37,6 +37,18 @@ final class MarkedServer extends ForwardingObjectStore {
     }
 
     @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        return isUnconfirmed(key) || isMarkerMissing
+                ? sendVerified(server -> server.head(key), Optional::isPresent)
+                : getDelegate().head(key);
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+        return sendWrite(key, server -> server.putIfAbsent(key, body));
+    }
+
+    @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
         return sendWrite(key, server -> server.putIfAbsent(key, bytes));
     }

@@ -3,11 +3,12 @@ package io.varve.storage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The storage adapter contract: five asynchronous operations on bytes.
+ * The storage adapter contract: five asynchronous operations on bytes, and two optional ones that only save time.
  *
  * <p>Implementations are thread-safe, never block the caller, never retry a write, and complete every future within a
  * bounded time, on any thread. Operations on one key are linearizable, and an applied write is durable. Keys are
@@ -22,12 +23,30 @@ public interface ObjectStore extends AutoCloseable {
     CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range);
 
     /**
+     * Describes the object. An adapter overrides it if its store reports a CRC-32C faster than bytes, as with HTTP's HEAD. Unlike
+     * that of {@link #get}, an empty result need not prove that the key is absent.
+     */
+    default CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        return get(key, new ByteRange.Suffix(1))
+                .thenApply(stored -> stored.map(
+                        object -> new ObjectSummary(object.token(), object.objectSize(), OptionalInt.empty())));
+    }
+
+    /**
      * Creates the object unless the key exists. The future never fails: an unclassified failure is {@link
      * WriteResult.Unknown}. The adapter changes neither the content nor the position of {@code bytes}.
      */
     CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes);
 
-    /** Replaces the object if its version token is {@code token}. Otherwise like {@link #putIfAbsent}. */
+    /**
+     * Like {@link #putIfAbsent(String, ByteBuffer)}. An adapter overrides it to send the parts of {@code body} without joining them.
+     * The caller holds a reference to {@code body} until the future completes. An adapter that may read it later must hold its own.
+     */
+    default CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+        return putIfAbsent(key, body.toByteBuffer());
+    }
+
+    /** Replaces the object if its version token is {@code token}. Otherwise like {@link #putIfAbsent(String, ByteBuffer)}. */
     CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes);
 
     /**

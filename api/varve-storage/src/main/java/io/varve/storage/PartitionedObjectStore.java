@@ -213,6 +213,17 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
     }
 
     @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        StoreKeys.checkKey(key);
+        return verification.runRequest(key, () -> getPartition(key).head(key));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+        return runWrite(key, () -> getPartition(key).putIfAbsent(key, body));
+    }
+
+    @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
         ByteBuffer content = bytes.duplicate();
         return runWrite(key, () -> getPartition(key).putIfAbsent(key, content));

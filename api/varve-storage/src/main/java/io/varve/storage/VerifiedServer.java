@@ -57,6 +57,16 @@ final class VerifiedServer extends ForwardingObjectStore {
     }
 
     @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        return sendRequest(() -> getDelegate().head(key)).thenCompose(this::releaseReply);
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+        return sendWrite(key, () -> getDelegate().putIfAbsent(key, body));
+    }
+
+    @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
         return sendWrite(key, () -> super.putIfAbsent(key, bytes));
     }

@@ -25,6 +25,13 @@ final class BrokenStores {
         }
     }
 
+    static final class WritesFirstPartOnly extends DefectiveStore {
+        @Override
+        public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+            return memory.putIfAbsent(key, body.getParts().get(0));
+        }
+    }
+
     static final class IgnoresToken extends DefectiveStore {
         @Override
         public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {

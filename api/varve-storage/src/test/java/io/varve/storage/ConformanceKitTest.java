@@ -28,6 +28,7 @@ class ConformanceKitTest {
             new Defect(new BrokenStores.SwapCreatesAbsentKey(), "compareAndSwap refuses an absent key"),
             new Defect(new BrokenStores.IgnoresToken(), "a re-created key has a new token"),
             new Defect(new BrokenStores.ConsumesBuffer(), "writes respect the buffer's position and limit"),
+            new Defect(new BrokenStores.WritesFirstPartOnly(), "a body of several parts is stored whole"),
             new Defect(new BrokenStores.ListsOneLevel(), "list returns the keys and sizes under a prefix"),
             new Defect(new BrokenStores.ListsOnePage(), "list continues across pages and deletes"),
             new Defect(new BrokenStores.ContinuesByOffset(), "list continues across pages and deletes"),

@@ -187,7 +187,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                     head.getKey(),
                     headers.get("Range", ""),
                     headers.get("If-Match"),
-                    headers.get("If-None-Match"));
+                    headers.get("If-None-Match"),
+                    headers.contains("x-amz-checksum-mode", "ENABLED", false));
         } else if (method.equals("DELETE") && !headers.contains("If-Match")) {
             return new DeleteRequest(head.getBucketPath(), head.getKey());
         }

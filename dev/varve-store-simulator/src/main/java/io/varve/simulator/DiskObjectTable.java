@@ -59,9 +59,9 @@ final class DiskObjectTable extends ObjectTable {
     }
 
     @Override
-    void putObject(String path, SlabBody body, long contentHash) {
+    void putObject(String path, SlabBody body, long contentHash, @Nullable String checksum) {
         try {
-            appendObject(path, new StoredObject(body, contentHash, System.currentTimeMillis()));
+            appendObject(path, new StoredObject(body, contentHash, System.currentTimeMillis(), null));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

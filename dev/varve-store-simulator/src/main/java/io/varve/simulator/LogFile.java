@@ -92,7 +92,7 @@ final class LogFile implements Closeable {
         int headerBytes = appendHeader(path, bodyLength, object.contentHash(), object.modifiedMillis());
         FileBody fileBody = new FileBody(this, size, bodyLength, headerBytes);
         appendBytes(object.body().readRange(0, bodyLength));
-        return new StoredObject(fileBody, object.contentHash(), object.modifiedMillis());
+        return new StoredObject(fileBody, object.contentHash(), object.modifiedMillis(), null);
     }
 
     void appendDelete(String path) throws IOException {
@@ -128,7 +128,7 @@ final class LogFile implements Closeable {
             return null;
         }
         FileBody body = new FileBody(this, bodyOffset, bodyLength, header.length);
-        return new LogRecord(path, new StoredObject(body, contentHash, modifiedMillis), bodyOffset + bodyLength);
+        return new LogRecord(path, new StoredObject(body, contentHash, modifiedMillis, null), bodyOffset + bodyLength);
     }
 
     void truncateTo(long newSize) throws IOException {

@@ -3,6 +3,7 @@ package io.varve.simulator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each body in the slabs that received it. Requests run on the calling thread, under a lock striped by key. */
 final class MemoryObjectTable extends ObjectTable {
@@ -29,9 +30,9 @@ final class MemoryObjectTable extends ObjectTable {
     }
 
     @Override
-    void putObject(String path, SlabBody body, long contentHash) {
+    void putObject(String path, SlabBody body, long contentHash, @Nullable String checksum) {
         body.retain();
-        StoredObject object = new StoredObject(body, contentHash, System.currentTimeMillis());
+        StoredObject object = new StoredObject(body, contentHash, System.currentTimeMillis(), checksum);
         setEntry(path, object);
         if (sampling.discardsBody(path, contentHash)) {
             CompletableFuture.delayedExecutor(sampling.delay().toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
@@ -43,7 +44,9 @@ final class MemoryObjectTable extends ObjectTable {
         synchronized (getPathLock(path)) {
             if (object.equals(getObject(path))) {
                 Body discarded = new DiscardedBody(object.body().getSize());
-                setEntry(path, new StoredObject(discarded, object.contentHash(), object.modifiedMillis()));
+                setEntry(
+                        path,
+                        new StoredObject(discarded, object.contentHash(), object.modifiedMillis(), object.checksum()));
             }
         }
     }

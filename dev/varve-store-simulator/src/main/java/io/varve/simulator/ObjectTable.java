@@ -17,7 +17,7 @@ abstract class ObjectTable implements AutoCloseable {
     abstract CompletableFuture<Response> executeRequest(S3Request request, FaultPlan plan);
 
     /** Stores an object. The caller keeps its own reference to {@code body}. */
-    abstract void putObject(String path, SlabBody body, long contentHash);
+    abstract void putObject(String path, SlabBody body, long contentHash, @Nullable String checksum);
 
     abstract void deleteObject(String path);
 

@@ -47,7 +47,7 @@ record PutRequest(
         if (current != null && (ifAbsent || (ifMatch != null && !current.matchesEtag(ifMatch)))) {
             return S3Error.PRECONDITION_FAILED.toResponse();
         }
-        table.putObject(path, body, contentHash);
+        table.putObject(path, body, contentHash, echoedHeaders.get(Upload.CRC32C_HEADER));
         Response response = new Response(200).setHeader("ETag", StoredObject.formatEtag(contentHash));
         echoedHeaders.forEach(response::setHeader);
         return response;

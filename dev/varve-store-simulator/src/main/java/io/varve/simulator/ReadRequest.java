@@ -15,7 +15,8 @@ record ReadRequest(
         String key,
         String rangeHeader,
         @Nullable String ifMatch,
-        @Nullable String ifNoneMatch)
+        @Nullable String ifNoneMatch,
+        boolean requestsChecksum)
         implements S3Request {
     private static final Pattern RANGE = Pattern.compile("bytes=(?:(\\d{1,19})-(\\d{1,19})?|-(\\d{1,19}))");
 
@@ -91,6 +92,9 @@ record ReadRequest(
                 ? new Response(status).setHeader("Content-Length", length)
                 : new Response(status, object.body().readRange(offset, length))
                         .setWorkload(new Workload(Operation.GET, length, 1));
+        if (requestsChecksum && status == 200 && object.checksum() != null) {
+            response.setHeader(Upload.CRC32C_HEADER, object.checksum());
+        }
         return response.setHeader("ETag", object.getEtag())
                 .setHeader(
                         "Last-Modified", DateFormatter.format(Date.from(Instant.ofEpochMilli(object.modifiedMillis()))))

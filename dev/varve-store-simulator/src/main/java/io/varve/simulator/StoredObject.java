@@ -3,8 +3,14 @@ package io.varve.simulator;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
-record StoredObject(Body body, long contentHash, long modifiedMillis) {
+/** {@code checksum} is the header with the CRC-32C that the write declared. Only memory mode keeps it. */
+record StoredObject(
+        Body body,
+        long contentHash,
+        long modifiedMillis,
+        @Nullable String checksum) {
     /** As on S3, equal bodies have equal ETags. MD5 would cost more than all other work on a request. */
     static final Hasher64 CONTENT_HASHER = Hashing.komihash5_0();
 

@@ -16,7 +16,7 @@ final class Upload {
     static final int MAX_OBJECT_BYTES = 1 << 30;
 
     private static final String CRC32_HEADER = "x-amz-checksum-crc32";
-    private static final String CRC32C_HEADER = "x-amz-checksum-crc32c";
+    static final String CRC32C_HEADER = "x-amz-checksum-crc32c";
     private static final ThreadLocal<byte[]> COPY_BUFFER = ThreadLocal.withInitial(() -> new byte[16 << 10]);
 
     private final RequestHead head;

@@ -43,7 +43,7 @@ class RoughProfileTest {
                 .isEqualTo(3);
         assertThat(countAdmitted(new DeleteRequest("b/", "other/prefix/k"))).isEqualTo(500);
         assertThat(countAdmitted(new DeleteRequest("c/", "k"))).isEqualTo(3_500);
-        assertThat(countAdmitted(new ReadRequest(Operation.GET, "b/", "k", "", null, null)))
+        assertThat(countAdmitted(new ReadRequest(Operation.GET, "b/", "k", "", null, null, false)))
                 .isEqualTo(5_500);
     }
 

@@ -1,6 +1,5 @@
 package io.varve.storage.s3;
 
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -45,11 +44,11 @@ final class RequestSigner {
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(signed.method().name()),
                 target,
-                Unpooled.wrappedBuffer(unsigned.body()));
+                RequestContent.wrapBody(unsigned.body()));
         signed.forEachHeader((name, values) -> request.headers().add(name, values));
         if (signed.method() != SdkHttpMethod.GET && signed.method() != SdkHttpMethod.HEAD) {
             request.headers()
-                    .setInt(HttpHeaderNames.CONTENT_LENGTH, unsigned.body().remaining());
+                    .setInt(HttpHeaderNames.CONTENT_LENGTH, unsigned.body().getSize());
         }
         return request;
     }

@@ -8,7 +8,9 @@ import io.varve.storage.DeleteResult;
 import io.varve.storage.FingerprintedStore;
 import io.varve.storage.InspectableStore;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreKeys;
@@ -23,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,15 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
                 client.sendRequest(requests -> requests.createHead(key)).thenApply(S3Responses::parseHead));
     }
 
+    @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        StoreKeys.checkKey(key);
+        return describeFailure(
+                "head",
+                key,
+                client.sendRequest(requests -> requests.createChecksumHead(key)).thenApply(S3Responses::parseSummary));
+    }
+
     // Status 416 carries no token, so ask for the last byte instead. If there is none, the object is empty.
     private CompletableFuture<HttpReply> fetchRange(String key, ByteRange range) {
         return client.sendRequest(requests -> requests.createGet(key, range))
@@ -77,29 +87,27 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
 
     @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return putObject(key, "If-None-Match", "*", bytes.slice());
+        return putIfAbsent(key, ObjectBody.of(bytes));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+        return putObject(key, "If-None-Match", "*", body);
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return putObject(key, "If-Match", '"' + token + '"', bytes.slice());
+        return putObject(key, "If-Match", '"' + token + '"', ObjectBody.of(bytes));
     }
 
     private CompletableFuture<WriteResult> putObject(
-            String key, String conditionHeader, String conditionValue, ByteBuffer bytes) {
+            String key, String conditionHeader, String conditionValue, ObjectBody body) {
         StoreKeys.checkKey(key);
-        AtomicReference<String> checksum = new AtomicReference<>();
-        return client.sendPut(requests -> {
-                    S3Requests.Unsigned request = requests.createPut(key, conditionHeader, conditionValue, bytes);
-                    checksum.set(request.head()
-                            .firstMatchingHeader(S3Requests.CHECKSUM_HEADER)
-                            .orElseThrow());
-                    return request;
-                })
+        return client.sendPut(requests -> requests.createPut(key, conditionHeader, conditionValue, body))
                 .thenApply(response -> {
                     WriteResult result = S3Responses.parsePut(response);
                     if (result instanceof WriteResult.Applied) {
-                        checkEchoedChecksum(response, checksum.get());
+                        checkEchoedChecksum(response, S3Requests.encodeChecksum(body));
                     }
                     return result;
                 })
@@ -108,7 +116,7 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     }
 
     /** Some compatible servers echo no checksum. Once this one has, a reply without it is not from the store. */
-    private void checkEchoedChecksum(HttpReply response, @Nullable String expected) {
+    private void checkEchoedChecksum(HttpReply response, String expected) {
         String actual = response.headers().get(S3Requests.CHECKSUM_HEADER);
         if (actual == null ? hasEchoedChecksum.get() : !actual.equals(expected)) {
             throw new StorageException("the response has the checksum " + actual + "; expected " + expected, null);

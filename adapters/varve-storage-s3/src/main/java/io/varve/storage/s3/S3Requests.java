@@ -1,11 +1,11 @@
 package io.varve.storage.s3;
 
 import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectBody;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -15,10 +15,10 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3Requests {
     static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
 
-    private static final ByteBuffer EMPTY_BODY = ByteBuffer.allocate(0);
+    private static final ObjectBody EMPTY_BODY = ObjectBody.of(ByteBuffer.allocate(0));
 
     /** A request for the object {@code key}, or for the bucket if {@code key} is empty. */
-    record Unsigned(SdkHttpRequest.Builder head, String key, ByteBuffer body) {}
+    record Unsigned(SdkHttpRequest.Builder head, String key, ObjectBody body) {}
 
     private final S3Location location;
 
@@ -41,15 +41,22 @@ final class S3Requests {
         return new Unsigned(SdkHttpRequest.builder().method(SdkHttpMethod.HEAD), location.prefix() + key, EMPTY_BODY);
     }
 
-    Unsigned createPut(String key, String conditionHeader, String conditionValue, ByteBuffer bytes) {
+    /** Returns a HEAD whose reply has the checksum that the object was written with. */
+    Unsigned createChecksumHead(String key) {
+        Unsigned request = createHead(key);
+        request.head().putHeader("x-amz-checksum-mode", "ENABLED");
+        return request;
+    }
+
+    Unsigned createPut(String key, String conditionHeader, String conditionValue, ObjectBody body) {
         SdkHttpRequest.Builder head =
                 SdkHttpRequest.builder().method(SdkHttpMethod.PUT).putHeader(conditionHeader, conditionValue);
-        addChecksum(head, bytes);
+        head.putHeader(CHECKSUM_HEADER, encodeChecksum(body));
         // In a directory bucket, a write inherits the encryption of its session.
         if (!location.isDirectoryBucket()) {
             location.encryptionHeaders().forEach(head::putHeader);
         }
-        return new Unsigned(head, location.prefix() + key, bytes);
+        return new Unsigned(head, location.prefix() + key, body);
     }
 
     Unsigned createList(String prefix, @Nullable String continuation) {
@@ -78,11 +85,11 @@ final class S3Requests {
                 .putHeader("Content-Type", "application/xml");
         // Some S3-compatible servers accept only MD5 here, and directory buckets have no MD5 checksums.
         if (location.isDirectoryBucket()) {
-            addChecksum(head, ByteBuffer.wrap(body));
+            head.putHeader(CHECKSUM_HEADER, encodeChecksum(ObjectBody.of(ByteBuffer.wrap(body))));
         } else {
             head.putHeader("Content-MD5", Md5Utils.md5AsBase64(body));
         }
-        return new Unsigned(head, "", ByteBuffer.wrap(body));
+        return new Unsigned(head, "", ObjectBody.of(ByteBuffer.wrap(body)));
     }
 
     /** Without a session mode, S3 grants the widest that the caller may have, so read-only credentials work too. */
@@ -100,12 +107,10 @@ final class S3Requests {
     }
 
     /** The signature covers the body's CRC32C, which the store verifies and which costs far less than SHA-256. */
-    private static void addChecksum(SdkHttpRequest.Builder head, ByteBuffer body) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(body.duplicate());
-        byte[] bytes = ByteBuffer.allocate(Integer.BYTES)
-                .putInt((int) checksum.getValue())
-                .array();
-        head.putHeader(CHECKSUM_HEADER, Base64.getEncoder().encodeToString(bytes));
+    static String encodeChecksum(ObjectBody body) {
+        return Base64.getEncoder()
+                .encodeToString(ByteBuffer.allocate(Integer.BYTES)
+                        .putInt(body.getChecksum())
+                        .array());
     }
 }

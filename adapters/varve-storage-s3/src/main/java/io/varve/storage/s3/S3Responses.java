@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
@@ -14,10 +15,12 @@ import io.varve.storage.internal.ErrorPages;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -103,6 +106,19 @@ final class S3Responses {
         checkStatus(response);
         ErrorPages.checkObjectType(response.headers().get(HttpHeaderNames.CONTENT_TYPE));
         return Optional.of(getToken(response));
+    }
+
+    static Optional<ObjectSummary> parseSummary(HttpReply response) {
+        String checksum = response.headers().get(S3Requests.CHECKSUM_HEADER);
+        return parseHead(response)
+                .map(token -> new ObjectSummary(
+                        token,
+                        Long.parseLong(response.headers().get(HttpHeaderNames.CONTENT_LENGTH, "-1")),
+                        checksum == null
+                                ? OptionalInt.empty()
+                                : OptionalInt.of(
+                                        ByteBuffer.wrap(Base64.getDecoder().decode(checksum))
+                                                .getInt())));
     }
 
     static ListPage parseList(HttpReply response, String storePrefix) {

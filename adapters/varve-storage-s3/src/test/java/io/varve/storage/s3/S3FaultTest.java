@@ -9,13 +9,19 @@ import io.varve.simulator.Operation;
 import io.varve.simulator.SimulatorControl;
 import io.varve.simulator.StoreSimulator;
 import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StorageException;
 import io.varve.storage.WriteResult;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -80,6 +86,39 @@ class S3FaultTest {
                     .hasCauseInstanceOf(StorageException.class)
                     .hasMessageContaining("log/");
         }
+    }
+
+    @Test
+    void holdsABodyUntilTheSocketHasDroppedIt() throws Exception {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        // The server never reads, so most of the body stays in the client's queue.
+        ObjectBody largeBody =
+                ObjectBody.of(List.of(ByteBuffer.allocateDirect(32 << 20)), () -> release.complete(null));
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ObjectStore stalledStore = S3ObjectStoreProvider.open(
+                        URI.create("s3://bucket?region=us-east-1&managed=true&endpoint=http://127.0.0.1:"
+                                + server.getLocalPort()),
+                        "key",
+                        "secret",
+                        HANG_DURATION)) {
+            CompletableFuture<WriteResult> write = stalledStore.putIfAbsent("key", largeBody);
+            try (Socket connection = server.accept()) {
+                assertThat(connection.getInputStream().read()).isEqualTo('P');
+                largeBody.release();
+                assertThat(release).isNotDone();
+            }
+            assertThat(write.join()).isInstanceOf(WriteResult.Unknown.class);
+            assertThat(release).succeedsWithin(Duration.ofSeconds(60));
+        }
+    }
+
+    @Test
+    void headReportsTheChecksumOfTheWrite() {
+        ObjectBody written = ObjectBody.of(body);
+        assertThat(store.head("key").join()).isEmpty();
+        String token = ((WriteResult.Applied) store.putIfAbsent("key", written).join()).token();
+        assertThat(store.head("key").join())
+                .contains(new ObjectSummary(token, 1000, OptionalInt.of(written.getChecksum())));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.varve.storage.conformance;
 
 import io.varve.storage.ByteRange;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
@@ -99,6 +100,12 @@ final class CheckContext implements AutoCloseable {
 
     String createObject(String name, ByteBuffer bytes) {
         return assertApplied("putIfAbsent of the new key " + name, putIfAbsent(name, bytes));
+    }
+
+    String createObject(String name, ObjectBody body) {
+        writtenNames.add(name);
+        return assertApplied(
+                "putIfAbsent of the new key " + name, retryConflicts(() -> store.putIfAbsent(prefix + name, body)));
     }
 
     void createObjects(List<String> names) {

@@ -5,9 +5,12 @@ import static io.varve.storage.conformance.CheckContext.assertBytes;
 import static io.varve.storage.conformance.CheckContext.assertConditionFailed;
 import static io.varve.storage.conformance.CheckContext.generateBytes;
 
+import io.varve.storage.ObjectBody;
+import io.varve.storage.ObjectSummary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** Checks of the two conditional writes, one call at a time. */
 final class WriteChecks {
@@ -16,7 +19,8 @@ final class WriteChecks {
             new ConformanceCheck("compareAndSwap accepts only the current token", WriteChecks::checkStaleToken),
             ConformanceCheck.createAdvisory("compareAndSwap refuses an absent key", WriteChecks::checkSwapOfAbsentKey),
             new ConformanceCheck("a re-created key has a new token", WriteChecks::checkRecreatedKey),
-            new ConformanceCheck("writes respect the buffer's position and limit", WriteChecks::checkBuffers));
+            new ConformanceCheck("writes respect the buffer's position and limit", WriteChecks::checkBuffers),
+            new ConformanceCheck("a body of several parts is stored whole", WriteChecks::checkBodyParts));
 
     private WriteChecks() {}
 
@@ -69,6 +73,34 @@ final class WriteChecks {
         String token = context.createObject("object", generateBytes(16));
         context.deleteObjects(List.of("object"));
         return token;
+    }
+
+    private static void checkBodyParts(CheckContext context) {
+        ByteBuffer original = generateBytes(600_000);
+        ByteBuffer direct = ByteBuffer.allocateDirect(1000)
+                .put(original.slice(300_010, 1000))
+                .flip();
+        ObjectBody body = ObjectBody.of(
+                List.of(
+                        original.slice(0, 10),
+                        original.slice(10, 300_000),
+                        direct,
+                        original.slice(0, 0),
+                        original.slice(301_010, 298_990)),
+                () -> {});
+        String token = context.createObject("object", body);
+        context.assertObject("object", original, token);
+        // The contract allows an empty result.
+        CheckContext.awaitResult(context.store.head(context.prefix + "object"))
+                .ifPresent(summary -> CheckContext.assertEquals(
+                        "Result of head",
+                        new ObjectSummary(
+                                token,
+                                original.remaining(),
+                                summary.checksum().isPresent()
+                                        ? OptionalInt.of(body.getChecksum())
+                                        : OptionalInt.empty()),
+                        summary));
     }
 
     private static void checkBuffers(CheckContext context) {

@@ -2,6 +2,7 @@ package io.varve.engine.store;
 
 import io.varve.storage.ByteRange;
 import io.varve.storage.ForwardingObjectStore;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
@@ -19,12 +20,14 @@ final class BoundedStore extends ForwardingObjectStore {
     private static final int MAX_READ_COUNT = 1024;
     private static final String MESSAGE = "The zonal store has too many unanswered requests";
 
+    private final ObjectStore store;
     private final Semaphore writePermits = new Semaphore(MAX_WRITE_COUNT);
     /** By top-level directory, so that a burst of block reads cannot fail the marker reads that confirm the writer's segments. */
     private final Map<String, Semaphore> readPermitsByDirectory = new ConcurrentHashMap<>();
 
     BoundedStore(ObjectStore store) {
         super(store);
+        this.store = store;
     }
 
     @Override
@@ -38,8 +41,13 @@ final class BoundedStore extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return putIfAbsent(key, ObjectBody.of(bytes));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
         return writePermits.tryAcquire()
-                ? super.putIfAbsent(key, bytes).whenComplete((result, error) -> writePermits.release())
+                ? store.putIfAbsent(key, body).whenComplete((result, error) -> writePermits.release())
                 : CompletableFuture.completedFuture(new WriteResult.Unknown(WriteResult.Reason.THROTTLED, MESSAGE));
     }
 }

@@ -3,7 +3,9 @@ package io.varve.engine.store;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -19,6 +21,16 @@ public record PrefixedStore(ObjectStore store, String prefix) implements ObjectS
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
         return store.get(prefix + key, range);
+    }
+
+    @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        return store.head(prefix + key);
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+        return store.putIfAbsent(prefix + key, body);
     }
 
     @Override

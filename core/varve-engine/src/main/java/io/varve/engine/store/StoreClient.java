@@ -9,6 +9,7 @@ import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.HeapLimits;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
@@ -172,12 +173,17 @@ public final class StoreClient implements AutoCloseable {
      * other bytes. The future fails only if this client is closed, and the write may then still be applied.
      */
     public CompletableFuture<Optional<String>> createObject(String key, ByteBuffer bytes, Priority priority) {
-        return createAnyObject(() -> List.of(key), bytes, priority);
+        return createObject(key, ObjectBody.of(bytes), priority);
+    }
+
+    /** Takes the caller's reference to {@code body}, and releases it once the future is complete and every attempt has ended. */
+    public CompletableFuture<Optional<String>> createObject(String key, ObjectBody body, Priority priority) {
+        return createAnyObject(() -> List.of(key), body, priority);
     }
 
     /** Like {@link #createObject}, but hedges go to further {@code keys}. The result is that of one key, and says nothing about the others. */
-    public CompletableFuture<Optional<String>> createAnyObject(KeySource keys, ByteBuffer bytes, Priority priority) {
-        return new WriteOperation(this, keys, null, bytes, priority).start();
+    public CompletableFuture<Optional<String>> createAnyObject(KeySource keys, ObjectBody body, Priority priority) {
+        return new WriteOperation(this, keys, null, body, priority).startWrite();
     }
 
     /**
@@ -186,7 +192,7 @@ public final class StoreClient implements AutoCloseable {
      */
     public CompletableFuture<Optional<String>> swapObject(
             String key, String token, ByteBuffer bytes, Priority priority) {
-        return new WriteOperation(this, () -> List.of(key), token, bytes, priority).start();
+        return new WriteOperation(this, () -> List.of(key), token, ObjectBody.of(bytes), priority).startWrite();
     }
 
     /** Fails {@code write} with {@link StorageException} after {@code timeout}, which stops further attempts. It may still be applied. */

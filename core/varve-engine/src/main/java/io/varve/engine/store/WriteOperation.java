@@ -1,6 +1,7 @@
 package io.varve.engine.store;
 
 import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,10 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     private final KeySource keySource;
     private final List<String> keys;
     private final @Nullable String expectedToken;
-    private final ByteBuffer bytes;
+    private final ObjectBody body;
+    /** A copy, because a read can return after the body is released. */
+    private final ByteBuffer suffix;
+
     private final long creationNanos;
 
     /** The keys that have had an attempt. */
@@ -42,14 +47,22 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
             StoreClient client,
             KeySource keySource,
             @Nullable String expectedToken,
-            ByteBuffer bytes,
+            ObjectBody body,
             Priority priority) {
-        super(client, new HedgePolicy.RequestClass(true, bytes.remaining(), priority));
+        super(client, new HedgePolicy.RequestClass(true, body.getSize(), priority));
         this.keySource = keySource;
         this.keys = new ArrayList<>(keySource.getKeys());
         this.expectedToken = expectedToken;
-        this.bytes = bytes;
+        this.body = body;
+        this.suffix = body.copySuffix(COMPARED_SUFFIX_BYTES);
         this.creationNanos = client.getEnvironment().nanoTime();
+    }
+
+    /** The operation holds one reference to the body, and each unanswered attempt holds another. */
+    CompletableFuture<Optional<String>> startWrite() {
+        CompletableFuture<Optional<String>> result = start();
+        result.whenComplete((token, error) -> body.release());
+        return result;
     }
 
     @Override
@@ -126,15 +139,29 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         }
 
         void sendWrite(long startNanos) {
-            ObjectStore store = client.getStore();
             sentCount++;
             client.getWriteFailures().recordAttempt(startNanos);
             boolean isOverlapping = unansweredCount++ > 0;
-            awaitReply(
-                    expectedToken == null
-                            ? store.putIfAbsent(key, bytes)
-                            : store.compareAndSwap(key, expectedToken, bytes),
-                    reply -> handleReply(reply, startNanos, isOverlapping));
+            awaitReply(putBody(), reply -> handleReply(reply, startNanos, isOverlapping));
+        }
+
+        private CompletableFuture<WriteResult> putBody() {
+            // Another thread can cancel the operation at any time.
+            if (!body.tryRetain()) {
+                return CompletableFuture.failedFuture(new CancellationException());
+            }
+            ObjectStore store = client.getStore();
+            CompletableFuture<WriteResult> reply;
+            try {
+                reply = expectedToken == null
+                        ? store.putIfAbsent(key, body)
+                        : store.compareAndSwap(key, expectedToken, body.toByteBuffer());
+            } catch (RuntimeException e) {
+                body.release();
+                throw e;
+            }
+            reply.whenComplete((result, error) -> body.release());
+            return reply;
         }
 
         CompletableFuture<Boolean> confirmByRead() {
@@ -195,9 +222,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         }
 
         private boolean isOwn(StoredObject winner) {
-            int suffixSize = Math.min(COMPARED_SUFFIX_BYTES, bytes.remaining());
-            return winner.objectSize() == bytes.remaining()
-                    && winner.bytes().equals(bytes.slice(bytes.limit() - suffixSize, suffixSize));
+            return winner.objectSize() == body.getSize() && winner.bytes().equals(suffix);
         }
 
         private void compareWinner(Optional<StoredObject> stored) {
@@ -207,7 +232,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
             StoredObject winner = stored.get();
             if (isOwn(winner)) {
                 completeOperation(Optional.of(winner.token()));
-            } else if (winner.objectSize() != bytes.remaining() || winner.equals(previousWinner)) {
+            } else if (winner.objectSize() != body.getSize() || winner.equals(previousWinner)) {
                 completeOperation(Optional.empty());
             } else {
                 // A read that was damaged in transit must not cost a leader its epoch.

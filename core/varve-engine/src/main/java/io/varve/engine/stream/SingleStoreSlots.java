@@ -8,6 +8,7 @@ import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ObjectBody;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,8 +46,8 @@ final class SingleStoreSlots implements Slots {
             long slot, List<ByteString> blocks, SegmentFooter footer, Priority priority) {
         WrittenSlot written = new WrittenSlot(slot);
         writtenSlots.add(written);
-        ByteBuffer object = store.getFormat()
-                .encodeObject(getSlotKey(slot), ObjectType.STREAM_SEGMENT, blocks, footer.toByteString());
+        ObjectBody object = store.getFormat()
+                .encodeBody(getSlotKey(slot), ObjectType.STREAM_SEGMENT, blocks, footer.toByteString());
         return store.createAnyObject(written, object, priority).thenApply(Optional::isPresent);
     }
 
@@ -96,8 +97,8 @@ final class SingleStoreSlots implements Slots {
     /** Completes when the flag is set, or is sealed so that it never will be. */
     private CompletableFuture<Void> writeFlag() {
         if (flagWrite == null) {
-            ByteBuffer flag = store.getFormat()
-                    .encodeObject(getFlagKeys().get(0), ObjectType.STREAM_SEGMENT, List.of(), ByteString.EMPTY);
+            ObjectBody flag = store.getFormat()
+                    .encodeBody(getFlagKeys().get(0), ObjectType.STREAM_SEGMENT, List.of(), ByteString.EMPTY);
             flagWrite = store.createAnyObject(this::getFlagKeys, flag, Priority.CRITICAL_DENSE)
                     .thenAccept(this::adoptFlag);
         }

@@ -1,5 +1,7 @@
 package io.varve.engine.stream;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.SegmentFooter;
 import io.varve.engine.store.Footer;
@@ -8,9 +10,9 @@ import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
-import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -44,13 +46,13 @@ final class ZonalSlots implements Slots {
     public CompletableFuture<Boolean> writeSegment(
             long slot, List<ByteString> blocks, SegmentFooter footer, Priority priority) {
         String key = StreamLayout.getSlotKey(streamId, slot);
-        ByteBuffer object =
-                store.getFormat().encodeObject(key, ObjectType.STREAM_SEGMENT, blocks, footer.toByteString());
+        ObjectBody object = store.getFormat().encodeBody(key, ObjectType.STREAM_SEGMENT, blocks, footer.toByteString());
         return loadZones().thenCompose(zones -> {
             ZoneVote vote = new ZoneVote(ZoneVote.WRITER_TIMEOUT_NANOS);
             for (Zone zone : zones) {
                 vote.addReply(zone, createObject(zone, key, object, vote).thenApply(token -> token.map(own -> footer)));
             }
+            object.release();
             vote.tie.thenRun(() -> vote.majority.complete(Optional.empty()));
             return vote.majority.thenApply(Optional::isPresent);
         });
@@ -148,7 +150,7 @@ final class ZonalSlots implements Slots {
      * needsSeal}, its writer belongs to another main store (R18), so an empty key counts as a seal and the zones stay unchanged.
      */
     private CompletableFuture<Boolean> sealKey(List<Zone> zones, String key, boolean needsSeal) {
-        ByteBuffer seal = store.getFormat().encodeZonalSeal(key);
+        ObjectBody seal = ObjectBody.of(store.getFormat().encodeZonalSeal(key));
         ZoneVote vote = new ZoneVote(ZoneVote.WALKER_TIMEOUT_NANOS);
         for (Zone zone : zones) {
             vote.addReply(
@@ -196,8 +198,9 @@ final class ZonalSlots implements Slots {
 
     /** Retries until {@code vote} is decided. The other zones hide a slow write, so it needs no simultaneous copies. */
     private static CompletableFuture<Optional<String>> createObject(
-            Zone zone, String key, ByteBuffer bytes, ZoneVote vote) {
-        CompletableFuture<Optional<String>> write = zone.store().createObject(key, bytes, Priority.FOREGROUND);
+            Zone zone, String key, ObjectBody body, ZoneVote vote) {
+        checkState(body.tryRetain(), "The body of '%s' has been released", key);
+        CompletableFuture<Optional<String>> write = zone.store().createObject(key, body, Priority.FOREGROUND);
         vote.majority.whenComplete((result, error) -> write.cancel(false));
         return write;
     }

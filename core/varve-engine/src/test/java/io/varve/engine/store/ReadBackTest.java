@@ -3,15 +3,18 @@ package io.varve.engine.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import io.varve.testkit.InterceptedStore;
 import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +79,30 @@ class ReadBackTest {
 
         assertThat(write).isNotDone();
         assertThat(readCount).isEqualTo(4);
+    }
+
+    @Test
+    void holdsTheBodyUntilItsLastAttemptIsAnswered() {
+        trainPolicy(40);
+        replyMillis = HANG_MILLIS;
+        AtomicInteger releaseCount = new AtomicInteger();
+        CompletableFuture<Optional<String>> write = client.createObject(
+                "key", ObjectBody.of(List.of(BYTES), releaseCount::incrementAndGet), Priority.CRITICAL_BULK);
+        environment.runFor(Duration.ofMillis(HANG_MILLIS - 1));
+        assertThat(write).isCompleted();
+        assertThat(releaseCount).hasValue(0);
+        environment.runFor(Duration.ofSeconds(1));
+        assertThat(releaseCount).hasValue(1);
+    }
+
+    @Test
+    void releasesTheBodyOfAWriteThatIsCancelledBeforeItsFirstAttempt() {
+        AtomicInteger releaseCount = new AtomicInteger();
+        client.createObject("key", ObjectBody.of(List.of(BYTES), releaseCount::incrementAndGet), Priority.CRITICAL)
+                .cancel(false);
+        environment.runFor(Duration.ofSeconds(1));
+        assertThat(releaseCount).hasValue(1);
+        assertThat(writeCount).isZero();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.simulator.FaultKind;
+import io.varve.storage.ObjectBody;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.StoreConnection;
 import io.varve.testkit.Testbed;
@@ -62,7 +63,8 @@ class SpeculationBudgetTest {
         store.usage.readCount = 0;
         for (int index = 0; index < OBJECT_COUNT; index++) {
             String key = "object" + environment.nanoTime();
-            client.createAnyObject(() -> List.of(key, key + "b", key + "c"), ByteBuffer.allocate(8), Priority.CRITICAL);
+            client.createAnyObject(
+                    () -> List.of(key, key + "b", key + "c"), ObjectBody.of(ByteBuffer.allocate(8)), Priority.CRITICAL);
             environment.runFor(Duration.ofMillis(10));
         }
         return (double) store.usage.writeCount / OBJECT_COUNT;

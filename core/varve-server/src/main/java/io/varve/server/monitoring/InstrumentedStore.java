@@ -14,7 +14,9 @@ import io.varve.storage.DeleteResult;
 import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
@@ -112,16 +114,27 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
         return measureRequest(Operation.GET, () -> store.get(key, range), result -> Optional.empty())
                 .thenApply(result -> {
-                    result.ifPresent(object -> countBytes(Operation.GET, object.bytes()));
+                    result.ifPresent(
+                            object -> countBytes(Operation.GET, object.bytes().remaining()));
                     return result;
                 });
     }
 
     @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        return measureRequest(Operation.GET, () -> store.head(key), result -> Optional.empty());
+    }
+
+    @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return putIfAbsent(key, ObjectBody.of(bytes));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
         // Log segments and blocks are created. Heartbeats, which may succeed while those fail, are swapped.
         writeStall.recordAttempt();
-        CompletableFuture<WriteResult> write = measureWrite(bytes, () -> store.putIfAbsent(key, bytes));
+        CompletableFuture<WriteResult> write = measureWrite(body.getSize(), () -> store.putIfAbsent(key, body));
         write.thenAccept(result -> {
             if (!(result instanceof WriteResult.Unknown)) {
                 writeStall.recordConfirmation();
@@ -132,7 +145,7 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return measureWrite(bytes, () -> store.compareAndSwap(key, token, bytes));
+        return measureWrite(bytes.remaining(), () -> store.compareAndSwap(key, token, bytes));
     }
 
     @Override
@@ -154,8 +167,8 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
     }
 
     private CompletableFuture<WriteResult> measureWrite(
-            ByteBuffer bytes, Supplier<CompletableFuture<WriteResult>> request) {
-        countBytes(Operation.PUT, bytes);
+            int byteCount, Supplier<CompletableFuture<WriteResult>> request) {
+        countBytes(Operation.PUT, byteCount);
         return measureRequest(
                 Operation.PUT,
                 request,
@@ -172,8 +185,8 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
         }
     }
 
-    private void countBytes(Operation operation, ByteBuffer bytes) {
-        requireNonNull(byteCounts.get(operation)).inc(bytes.remaining());
+    private void countBytes(Operation operation, int byteCount) {
+        requireNonNull(byteCounts.get(operation)).inc(byteCount);
     }
 
     private <T> CompletableFuture<T> measureRequest(

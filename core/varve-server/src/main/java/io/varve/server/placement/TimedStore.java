@@ -7,7 +7,9 @@ import io.varve.server.membership.ControlLoop;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -24,6 +26,7 @@ public final class TimedStore extends ForwardingObjectStore {
     private static final int SAMPLE_COUNT = 9;
     private static final long BUSY_PERIOD_MILLIS = 2500;
 
+    private final ObjectStore store;
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
     private final OvertakingDetector overtaking = new OvertakingDetector(0);
@@ -37,6 +40,7 @@ public final class TimedStore extends ForwardingObjectStore {
 
     public TimedStore(ObjectStore store, ControlLoop loop) {
         super(store);
+        this.store = store;
         this.loop = loop;
         keyMonitor = new UnreadableKeyMonitor(store, loop);
     }
@@ -73,6 +77,16 @@ public final class TimedStore extends ForwardingObjectStore {
         int index = (int) (writeCount++ % SAMPLE_COUNT);
         latenciesMillis[index] = (int) Math.min(Integer.MAX_VALUE, latencyMillis);
         expiryMillis[index] = nowMillis + BUSY_PERIOD_MILLIS;
+    }
+
+    @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        return store.head(key);
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+        return timeWrite(key, body.getSize(), store.putIfAbsent(key, body));
     }
 
     @Override
