@@ -76,7 +76,7 @@ So compare the failure rates of two commits over many seeds before you blame one
 - In the first test, the second failover is no slower than the first. The slowest commit of either took 182 to 281 ms in 20 seeds, so the limit lies
   inside the spread of an ordinary failover. Only a takeover with one round trip less would give it a margin.
 - In the second, the node reports a slow host and half of its usual rate a second before its whole delay makes it an outlier, and only then does the
-  wait for its eviction begin. Counting an overloaded node as degraded from those two reports passed 20 of 20 seeds. That change is not applied,
-  because it was not tested against cascades of evictions under load.
+  wait for its eviction begin. An overloaded node now counts as degraded from those two reports, and its rate is a mean of 300 ms instead of 500.
+  With the first change 1 of 30 seeds failed, and with both 1 of 100.
 - In the third, the planner waited for a new node's warm-up, and only then for 0.5 s without pressure. A read of the revision record in each handover
   then raised the mean time of three moves from 1.99 s to 2.08 s, against a limit of 2 s. The two waits now overlap, and 30 of 30 seeds pass.

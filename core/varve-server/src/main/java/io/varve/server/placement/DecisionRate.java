@@ -5,7 +5,7 @@ final class DecisionRate {
     /** A node that does more of its usual work than this is worth more to the cluster than its eviction. */
     private static final double MAX_SLOWED_SHARE = 0.5;
 
-    private static final double RECENT_RATE_MILLIS = 500;
+    private static final double RECENT_RATE_MILLIS = 300;
     private static final double USUAL_RATE_MILLIS = 5000;
 
     /** The recent rate needs this long to forget the work of takeovers. */

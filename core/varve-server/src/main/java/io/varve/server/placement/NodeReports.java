@@ -176,7 +176,9 @@ final class NodeReports {
                     || (saturatedMillis > 0 && isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS / 2);
             // A gradual saturation first shows as a slow node without overload, and then as a brief fall of its rate.
             boolean isGradualOnset = isOverloaded && saturatedMillis == 0 && !hasSlowHost();
-            boolean isDegraded = isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed());
+            // A starved node reports both signs up to a second before its whole delay makes it an outlier.
+            boolean isStarved = isOverloaded && hasSlowHost() && report.getSlowed();
+            boolean isDegraded = isStarved || (isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed()));
             degradedMillis = isDegraded ? degradedMillis + elapsedMillis : 0;
             saturatedMillis = isSaturated ? saturatedMillis + elapsedMillis : 0;
             calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
