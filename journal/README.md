@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [One budget for speculation](speculation.md)
 - [A log on a quorum of zonal stores](zonal-log.md)
 - [Inline against uploaded blocks](inline-blocks.md)
+- [Not decompressing trusted blocks](trusted-blocks.md)
 - [Writing a large block once](shared-uploads.md)
 - [The index](index.md)
 - [Why a large commit runs in steps](large-commits.md)

@@ -102,7 +102,7 @@ class FormatCheck(_message.Message):
     def __init__(self, column_hashes: _Optional[_Iterable[int]] = ..., requires_new_table: bool = ...) -> None: ...
 
 class NewBlock(_message.Message):
-    __slots__ = ("data", "content_hash", "uncompressed_size", "metadata", "uncompressed_data", "verified", "head")
+    __slots__ = ("data", "content_hash", "uncompressed_size", "metadata", "uncompressed_data", "verified", "head", "data_checksum")
     DATA_FIELD_NUMBER: _ClassVar[int]
     CONTENT_HASH_FIELD_NUMBER: _ClassVar[int]
     UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
@@ -110,6 +110,7 @@ class NewBlock(_message.Message):
     UNCOMPRESSED_DATA_FIELD_NUMBER: _ClassVar[int]
     VERIFIED_FIELD_NUMBER: _ClassVar[int]
     HEAD_FIELD_NUMBER: _ClassVar[int]
+    DATA_CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     data: bytes
     content_hash: bytes
     uncompressed_size: int
@@ -117,7 +118,8 @@ class NewBlock(_message.Message):
     uncompressed_data: bytes
     verified: bool
     head: StoredRange
-    def __init__(self, data: _Optional[bytes] = ..., content_hash: _Optional[bytes] = ..., uncompressed_size: _Optional[int] = ..., metadata: _Optional[bytes] = ..., uncompressed_data: _Optional[bytes] = ..., verified: bool = ..., head: _Optional[_Union[StoredRange, _Mapping]] = ...) -> None: ...
+    data_checksum: int
+    def __init__(self, data: _Optional[bytes] = ..., content_hash: _Optional[bytes] = ..., uncompressed_size: _Optional[int] = ..., metadata: _Optional[bytes] = ..., uncompressed_data: _Optional[bytes] = ..., verified: bool = ..., head: _Optional[_Union[StoredRange, _Mapping]] = ..., data_checksum: _Optional[int] = ...) -> None: ...
 
 class StoredRange(_message.Message):
     __slots__ = ("offset", "size", "checksum")

@@ -47,7 +47,7 @@ public final class CommitBuilder {
 
     /** Appends a block with opaque {@code metadata} that listings return, such as a row count. */
     public CommitBuilder addBlock(String table, byte[] content, byte[] metadata) {
-        return addBlock(table, content, metadata, BlockCodec::compressContent);
+        return addBlock(table, content, metadata, BlockCodec.DEFAULT_COMPRESSOR);
     }
 
     /** Appends a block in the stored form that {@code compressor} returns, such as a zstd frame of a higher level. */

@@ -118,7 +118,7 @@ public final class Transaction implements AutoCloseable {
 
     /** Like {@link #stageBlock(String, byte[], byte[])}, but makes no copy. The caller must never change {@code content}. */
     public void stageImmutableBlock(String table, byte[] content, byte[] metadata) {
-        stageImmutableBlock(table, content, metadata, BlockCodec::compressContent);
+        stageImmutableBlock(table, content, metadata, BlockCodec.DEFAULT_COMPRESSOR);
     }
 
     /** Stages a block in the stored form that {@code compressor} returns on a background thread. */
@@ -132,7 +132,7 @@ public final class Transaction implements AutoCloseable {
 
     /** Appends the block at once. Memory is bounded if the caller awaits the future before it stages the next. */
     public CompletableFuture<Void> stageBlockAsync(String table, byte[] content, byte[] metadata) {
-        return startStage(table, content.clone(), metadata, BlockCodec::compressContent)
+        return startStage(table, content.clone(), metadata, BlockCodec.DEFAULT_COMPRESSOR)
                 .toFuture();
     }
 

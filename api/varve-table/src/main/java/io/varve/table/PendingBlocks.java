@@ -84,7 +84,7 @@ final class PendingBlocks implements AutoCloseable {
                 entry.table(),
                 entry.block().content,
                 entry.block().metadata,
-                namesSchemas ? entry.block().getCompressor() : BlockCodec::compressContent));
+                namesSchemas ? entry.block().getCompressor() : BlockCodec.DEFAULT_COMPRESSOR));
         return commit;
     }
 

@@ -18,6 +18,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.NewBlockOrBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Compresses, hashes and verifies block content. */
 public final class BlockCodec {
     public static final int HASH_BYTES = 16;
+
+    /** {@link #compressContent} as a compressor, whose frames need no verification. */
+    public static final UnaryOperator<byte[]> DEFAULT_COMPRESSOR = BlockCodec::compressContent;
 
     private static final int COMPRESSION_LEVEL = 1;
     private static final int VERIFY_BUFFER_BYTES = 64 << 10;
@@ -53,18 +57,45 @@ public final class BlockCodec {
 
     private BlockCodec() {}
 
-    /** Returns a block with the compressed form, hash and size of {@code content}. */
+    /** Returns a block with the compressed form, hash, size and checksum of {@code content}. */
     public static NewBlock.Builder compressBlock(byte[] content) {
-        return compressBlock(content, BlockCodec::compressContent);
+        return addChecksum(describeFrame(content, compressContent(content)));
     }
 
-    /** {@code compressor} returns a zstd frame or a {@link SectionedFrame}. */
+    /**
+     * {@code compressor} returns a zstd frame or a {@link SectionedFrame}. Only a zstd frame that decompresses to {@code content}
+     * gets a checksum. A node verifies every other frame, and reports why it is invalid.
+     */
     public static NewBlock.Builder compressBlock(byte[] content, UnaryOperator<byte[]> compressor) {
-        byte[] compressed = compressor.apply(content);
+        if (compressor == DEFAULT_COMPRESSOR) {
+            return compressBlock(content);
+        }
+        NewBlock.Builder block = describeFrame(content, compressor.apply(content));
+        return isValidRawBlock(block) ? addChecksum(block) : block;
+    }
+
+    /** Returns whether the data of {@code block} is a zstd frame that matches its hash and size. */
+    public static boolean isValidRawBlock(NewBlockOrBuilder block) {
+        if (SectionedFrame.isSectioned(block.getData())) {
+            return false;
+        }
+        try {
+            verifyContent("The block", block.getData(), block.getUncompressedSize(), block.getContentHash());
+            return true;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    private static NewBlock.Builder describeFrame(byte[] content, byte[] frame) {
         return NewBlock.newBuilder()
-                .setData(UnsafeByteOperations.unsafeWrap(compressed))
+                .setData(UnsafeByteOperations.unsafeWrap(frame))
                 .setContentHash(hashContent(content))
                 .setUncompressedSize(content.length);
+    }
+
+    private static NewBlock.Builder addChecksum(NewBlock.Builder block) {
+        return block.setDataChecksum(ByteStrings.computeChecksum(block.getData()));
     }
 
     /** Returns one zstd frame. */
@@ -119,10 +150,17 @@ public final class BlockCodec {
         return content;
     }
 
-    /** Like {@link #decompressContent}, but keeps only a small part of the content in memory. */
+    /** Like {@link #decompressContent}, but keeps at most {@link #MAX_SINGLE_CALL_BYTES} of the content in memory. */
     public static void verifyContent(String subject, ByteString frame, int size, ByteString contentHash) {
         if (size <= VERIFY_BUFFER_BYTES) {
             decompressFrame(subject, frame, size, contentHash, VERIFY_BUFFER.get());
+            return;
+        }
+        if (size <= MAX_SINGLE_CALL_BYTES) {
+            // A stream would copy the frame and the content, and hash them at half the speed.
+            byte[] content = BufferPool.acquireBuffer(size);
+            decompressFrame(subject, frame, size, contentHash, content);
+            BufferPool.releaseBuffer(content);
             return;
         }
         HashStream128 hash = Hashing.xxh3_128().hashStream();
@@ -149,10 +187,8 @@ public final class BlockCodec {
         if (SectionedFrame.isSectioned(frame)) {
             new SectionedFrame(frame).decodeContent(target, size);
         } else {
-            byte[] input = BufferPool.acquireBuffer(frame.size());
-            frame.copyTo(input, 0);
             try {
-                ByteBuffer source = ByteBuffer.wrap(input, 0, frame.size());
+                ByteBuffer source = ByteStrings.viewAsArray(frame);
                 ByteBuffer output = ByteBuffer.wrap(target, 0, size);
                 actualSize = size > MAX_SINGLE_CALL_BYTES
                         ? decompressInChunks(source, output)
@@ -160,7 +196,6 @@ public final class BlockCodec {
             } catch (ZstdException e) {
                 throw new IllegalArgumentException(subject + " is not a zstd frame of " + size + " bytes", e);
             }
-            BufferPool.releaseBuffer(input);
         }
         checkArgument(
                 actualSize == size

@@ -10,7 +10,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The head of a block's stored form in which each section of the content is compressed and checksummed separately, so that a
@@ -80,7 +79,7 @@ public final class SectionedFrame {
                         section.concat(BufferCodec.encodeBuffer(sliceContent(content, offset, buffer.size()), buffer));
                 offset += buffer.size();
             }
-            directory.putInt(offset - start).putInt(section.size()).putInt(computeChecksum(section));
+            directory.putInt(offset - start).putInt(section.size()).putInt(ByteStrings.computeChecksum(section));
             encoded = encoded.concat(section);
         }
         checkArgument(offset == content.length, "sections has %s bytes; expected %s", offset, content.length);
@@ -97,7 +96,7 @@ public final class SectionedFrame {
         int size = sections.get(0).offset + sections.get(0).size;
         return StoredRange.newBuilder()
                 .setSize(size)
-                .setChecksum(computeChecksum(data.substring(0, size)))
+                .setChecksum(ByteStrings.computeChecksum(data.substring(0, size)))
                 .build();
     }
 
@@ -109,7 +108,7 @@ public final class SectionedFrame {
     /** Writes {@code section}, whose bytes are {@code stored}, to its offset in {@code content}. */
     public static void decodeSection(Section section, ByteString stored, byte[] content) {
         checkArgument(
-                computeChecksum(stored) == section.checksum,
+                ByteStrings.computeChecksum(stored) == section.checksum,
                 "The section at offset %s does not match its checksum",
                 section.offset);
         try {
@@ -138,11 +137,5 @@ public final class SectionedFrame {
 
     private static ByteBuffer sliceContent(byte[] content, int offset, int size) {
         return ByteBuffer.wrap(content).slice(offset, size).order(ByteOrder.LITTLE_ENDIAN);
-    }
-
-    private static int computeChecksum(ByteString bytes) {
-        CRC32C checksum = new CRC32C();
-        bytes.asReadOnlyByteBufferList().forEach(checksum::update);
-        return (int) checksum.getValue();
     }
 }

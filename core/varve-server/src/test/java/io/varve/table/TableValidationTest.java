@@ -11,6 +11,7 @@ import io.varve.client.Database;
 import io.varve.client.RejectedException;
 import io.varve.client.Transaction;
 import io.varve.client.VarveClient;
+import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
 import io.varve.server.NodeAddresses;
 import io.varve.server.NodeOptions;
@@ -97,6 +98,31 @@ class TableValidationTest {
         assertThat(postBlock(notJson, ONE_ROW)).contains("INVALID", "JSON value");
         assertThat(database.getSnapshot().listBlocks("t")).isEmpty();
         assertThat(postBlock(valid.content, ONE_ROW)).contains("receipt");
+    }
+
+    /** The node has no authentication, so it verifies only the first raw blocks and a sample of the others. */
+    @Test
+    void validatesEveryTypedBlockOfTrustedCaller() {
+        byte[] content = encodeNull("unknown", ArrowType.Utf8.INSTANCE);
+        for (int count = 0; count < 20; count++) {
+            database.newCommit().addBlock("raw", content).commit();
+            assertRefused(expectSchema(database.newCommit()).addBlock("t", content, ONE_ROW), "unknown");
+        }
+    }
+
+    @Test
+    void refusesEverySuppliedFrameWithOtherContent() {
+        for (int count = 0; count < 20; count++) {
+            database.newCommit().addBlock("raw", new byte[1]).commit();
+            assertRefused(
+                    database.newCommit()
+                            .addBlock(
+                                    "raw",
+                                    new byte[1],
+                                    new byte[0],
+                                    content -> BlockCodec.compressContent(new byte[] {1})),
+                    "content hash");
+        }
     }
 
     @ParameterizedTest

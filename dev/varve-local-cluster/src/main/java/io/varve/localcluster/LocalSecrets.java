@@ -82,7 +82,10 @@ public record LocalSecrets(Path directory) {
     private void generateToken(Path file, Permission permission) throws IOException {
         Token token = Token.generate();
         SecretFiles.writeSecret(file, token.getSecret());
-        GrantsFile.addGrant(getGrantsFile(), token, Grant.forAllDatabases(permission.toString(), permission));
+        GrantsFile.addGrant(
+                getGrantsFile(),
+                token,
+                Grant.forAllDatabases(permission.toString(), permission).withTrustedBlocks(true));
     }
 
     // The JDK has no API that signs a certificate.

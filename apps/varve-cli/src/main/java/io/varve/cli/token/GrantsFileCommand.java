@@ -21,6 +21,7 @@ abstract class GrantsFileCommand extends Subcommand {
                 .add("permission", grant.permission())
                 .add("all_databases", grant.coversAllDatabases())
                 .add("databases", grant.databases())
-                .add("database_prefixes", grant.databasePrefixes());
+                .add("database_prefixes", grant.databasePrefixes())
+                .add("trust_blocks", grant.trustsBlocks());
     }
 }

@@ -45,6 +45,14 @@ final class TokenCreateCommand extends GrantsFileCommand {
     @Option(names = "--all-databases", description = "Covers every database, as a node token always does.")
     private boolean coversAllDatabases;
 
+    // Saves a node the decompression of each raw block, which can cost more than the rest of a commit. It is off
+    // because a faulty
+    // caller could then store a block that cannot be read. Grant it to your own workers (journal/trusted-blocks.md).
+    @Option(
+            names = "--trust-blocks",
+            description = "Nodes check the checksum of this token's raw blocks, and decompress only a sample of them.")
+    private boolean trustsBlocks;
+
     @Option(
             names = "--secret-file",
             paramLabel = "FILE",
@@ -53,7 +61,7 @@ final class TokenCreateCommand extends GrantsFileCommand {
 
     @Override
     protected void runCommand() throws IOException {
-        Grant grant = createGrant();
+        Grant grant = createGrant().withTrustedBlocks(trustsBlocks);
         Token token = Token.generate();
         if (secretFile != null) {
             SecretFiles.writeSecret(secretFile, token.getSecret());

@@ -47,7 +47,7 @@ public final class BlockRegistry {
         }
         for (TableChange change : Requests.getChanges(request)) {
             for (NewBlock block : change.getAddedBlocksList()) {
-                locations.add(decision.addInlineBlock(block.getData()));
+                locations.add(decision.addInlineBlock(block));
             }
         }
         return locations.iterator();

@@ -3,9 +3,10 @@ package io.varve.engine.state;
 import com.google.protobuf.ByteString;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
-import io.varve.engine.store.ObjectFormat;
+import io.varve.protocol.ByteStrings;
 import io.varve.protocol.runtime.HostUptime;
 import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.NewBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -106,12 +107,14 @@ public final class Decision {
     }
 
     /** Adds a block to this decision's segment, and returns the location that it will have in its pack. */
-    public BlockLocation addInlineBlock(ByteString block) {
+    public BlockLocation addInlineBlock(NewBlock added) {
+        ByteString block = added.getData();
         BlockLocation location = BlockLocation.newBuilder()
                 .setObject(openPack.name())
                 .setOffset(openPack.byteCount() + inlineBytes)
                 .setSize(block.size())
-                .setChecksum(ObjectFormat.computeChecksum(block))
+                // The node has compared a supplied checksum with the data.
+                .setChecksum(added.hasDataChecksum() ? added.getDataChecksum() : ByteStrings.computeChecksum(block))
                 .build();
         inlineBlocks.add(block);
         inlineBytes += block.size();

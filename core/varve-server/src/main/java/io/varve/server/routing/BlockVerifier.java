@@ -30,14 +30,16 @@ final class BlockVerifier {
     private static final int MIN_RANGED_BLOCK_BYTES = 32 << 10;
 
     private final Request request;
+    private final BlockTrust trust;
     private final List<TableChange> preparedChanges = new ArrayList<>();
     private TableChange.Builder change = TableChange.newBuilder();
     private @Nullable ChangeValidator validator;
     private int blockIndex;
 
-    BlockVerifier(Request request) {
+    BlockVerifier(Request request, BlockTrust trust) {
         checkArgument(!request.hasInternal(), "A forwarded request has an uncompressed block");
         this.request = request;
+        this.trust = trust;
     }
 
     /** Returns whether {@code request} needs a verifier. If its blocks are small, raw and valid, it verifies them instead. */
@@ -56,7 +58,10 @@ final class BlockVerifier {
                 byteCount += BLOCK_OVERHEAD_BYTES
                         + Math.max(block.getUncompressedSize(), block.getData().size());
                 if (block.hasUncompressedData()
-                        || (!request.hasInternal() && (byteCount > MAX_INLINE_BYTES || !isValid(block)))) {
+                        || (!request.hasInternal()
+                                && (byteCount > MAX_INLINE_BYTES
+                                        || block.hasHead()
+                                        || !BlockCodec.isValidRawBlock(block)))) {
                     return true;
                 }
             }
@@ -65,7 +70,7 @@ final class BlockVerifier {
     }
 
     /** Returns the prepared form of a small, valid request, or else empty. It is cheap enough for a network thread. */
-    static Optional<Request> tryVerifyInline(Request request) {
+    static Optional<Request> tryVerifyInline(Request request, BlockTrust trust) {
         long byteCount = request.getSerializedSize();
         for (TableChange change : Requests.getChanges(request)) {
             for (NewBlock block : change.getAddedBlocksList()) {
@@ -77,7 +82,7 @@ final class BlockVerifier {
         }
         return byteCount > MAX_INLINE_BYTES || request.hasCommitRows()
                 ? Optional.empty()
-                : InlineMeter.tryStep(() -> new BlockVerifier(request).runTurn());
+                : InlineMeter.tryStep(() -> new BlockVerifier(request, trust).runTurn());
     }
 
     /**
@@ -151,22 +156,17 @@ final class BlockVerifier {
             BufferPool.releaseBuffer(content);
         } else {
             checkArgument(!isSectioned, "%s is a sectioned frame; expected a zstd frame for a raw block", subject);
-            BlockCodec.verifyContent(subject, block.getData(), size, block.getContentHash());
+            try {
+                BlockCodec.verifyContent(subject, block.getData(), size, block.getContentHash());
+            } catch (IllegalArgumentException e) {
+                trust.recordInvalidBlock(request, block);
+                throw e;
+            }
         }
         NewBlock.Builder prepared = block.toBuilder().clearHead();
         if (isSectioned && block.getData().size() >= MIN_RANGED_BLOCK_BYTES) {
             prepared.setHead(new SectionedFrame(block.getData()).getHeadRange());
         }
         return prepared.build();
-    }
-
-    /** A verifier reports why a block is invalid. */
-    private static boolean isValid(NewBlock block) {
-        try {
-            BlockCodec.verifyContent("The block", block.getData(), block.getUncompressedSize(), block.getContentHash());
-            return !block.hasHead() && !SectionedFrame.isSectioned(block.getData());
-        } catch (IllegalArgumentException e) {
-            return false;
-        }
     }
 }

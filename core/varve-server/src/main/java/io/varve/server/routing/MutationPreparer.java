@@ -26,21 +26,24 @@ final class MutationPreparer {
 
     private final Environment environment;
     private final FlowControl flowControl;
+    private final BlockTrust trust;
     private final Map<Identity, Preparation> preparations = new ConcurrentHashMap<>();
 
     MutationPreparer(Environment environment, FlowControl flowControl) {
         this.environment = environment;
         this.flowControl = flowControl;
+        trust = new BlockTrust(environment);
     }
 
-    static boolean isNeeded(Request request) {
-        return request.hasCommitRows() || BlockVerifier.isNeeded(request);
+    /** Call it once for each request. */
+    boolean isNeeded(Request request) {
+        return request.hasCommitRows() || (!trust.trySkipVerification(request) && BlockVerifier.isNeeded(request));
     }
 
     /** Passes the prepared request, with the rest of its timeout, to {@code nextStage}. */
     CompletableFuture<Response> prepareRequest(
             ShardRoute route, Request request, Function<Request, CompletableFuture<Response>> nextStage) {
-        return BlockVerifier.tryVerifyInline(request)
+        return BlockVerifier.tryVerifyInline(request, trust)
                 .map(nextStage)
                 .orElseGet(() -> prepareInTurns(route, request, nextStage));
     }
@@ -79,13 +82,13 @@ final class MutationPreparer {
         });
     }
 
-    private static CompletableFuture<Request> runStages(
+    private CompletableFuture<Request> runStages(
             TenantTask task, Request request, MemoryPool.Reservation encodedBlocks) {
         CompletableFuture<Request> converted = request.hasCommitRows()
                 ? task.runStep(() -> RowOperations.convertCommit(request))
                         .thenApply(commit -> reserveGrowth(request, commit, encodedBlocks))
                 : CompletableFuture.completedFuture(request);
-        return converted.thenCompose(commit -> verifyBlocks(task, new BlockVerifier(commit)));
+        return converted.thenCompose(commit -> verifyBlocks(task, new BlockVerifier(commit, trust)));
     }
 
     /** The reservation of {@code request} covers one copy of its size besides its rows, but the blocks can be far larger. */

@@ -16,6 +16,7 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -104,7 +105,12 @@ public final class RequestRouter {
                     ? rowOperations.executeRequest(route, request, blockRead -> executeRead(route, blockRead))
                     : executeRead(route, request);
         }
-        if (MutationPreparer.isNeeded(request)) {
+        Optional<String> mismatch = BlockTrust.findChecksumMismatch(request);
+        if (mismatch.isPresent()) {
+            return CompletableFuture.completedFuture(
+                    Failures.newResponse(FailureCode.INVALID_ARGUMENT, mismatch.get()));
+        }
+        if (preparer.isNeeded(request)) {
             return preparer.prepareRequest(route, request, prepared -> storeAndDeliver(route, prepared));
         }
         return request.hasInternal() ? route.getShard().executeAsLeader(request) : storeAndDeliver(route, request);

@@ -7,8 +7,10 @@ import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.DatabasePage;
 import io.varve.protocol.v1.DatabaseScope;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TableChange;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,7 @@ public final class Authorizer {
         }
         CompletableFuture<Response> response = request.hasListDatabases()
                 ? listCoveredDatabases(grant, limitListing(grant, request))
-                : node.handle(request);
+                : node.handle(markTrust(grant, request));
         return isOperator(grant) ? response : response.thenApply(StoreDetails::removeDetails);
     }
 
@@ -84,6 +86,25 @@ public final class Authorizer {
     /** Returns the owner of work that no database is charged for. No database name has a control character. */
     public static String getOwner(Grant grant) {
         return "\ntoken\n" + grant.name();
+    }
+
+    /** Replaces the {@code trusted_caller} that the client sent. */
+    private static Request markTrust(Grant grant, Request request) {
+        String caller = grant.trustsBlocks() && hasChecksummedBlock(request) ? grant.name() : "";
+        return request.getTrustedCaller().equals(caller)
+                ? request
+                : request.toBuilder().setTrustedCaller(caller).build();
+    }
+
+    private static boolean hasChecksummedBlock(Request request) {
+        for (TableChange change : Requests.getChanges(request)) {
+            for (NewBlock block : change.getAddedBlocksList()) {
+                if (block.hasDataChecksum()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static boolean isOperator(Grant grant) {

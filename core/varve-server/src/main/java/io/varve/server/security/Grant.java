@@ -9,10 +9,17 @@ import java.util.List;
  * The rights of one token: a permission on the named databases and on all whose names start with one of the prefixes.
  *
  * @param name the token's name, which is not secret
+ * @param trustsBlocks whether a node decompresses only a sample of the token's raw blocks
  */
-public record Grant(String name, Permission permission, List<String> databases, List<String> databasePrefixes) {
+public record Grant(
+        String name,
+        Permission permission,
+        List<String> databases,
+        List<String> databasePrefixes,
+        boolean trustsBlocks) {
     /** The rights of every caller of a node without authentication. */
-    public static final Grant UNRESTRICTED = forAllDatabases("anonymous", Permission.NODE);
+    public static final Grant UNRESTRICTED =
+            forAllDatabases("anonymous", Permission.NODE).withTrustedBlocks(true);
 
     /** The rights of the caller of a public HTTP route. */
     public static final Grant NONE = new Grant("anonymous", Permission.READ, List.of(), List.of());
@@ -26,6 +33,14 @@ public record Grant(String name, Permission permission, List<String> databases, 
                 permission != Permission.NODE || databasePrefixes.contains(""),
                 "Token '%s' has the permission node, which cannot be limited to some databases",
                 name);
+    }
+
+    public Grant(String name, Permission permission, List<String> databases, List<String> databasePrefixes) {
+        this(name, permission, databases, databasePrefixes, false);
+    }
+
+    public Grant withTrustedBlocks(boolean isTrusted) {
+        return new Grant(name, permission, databases, databasePrefixes, isTrusted);
     }
 
     public static Grant forAllDatabases(String name, Permission permission) {

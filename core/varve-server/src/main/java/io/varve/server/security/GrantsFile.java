@@ -10,6 +10,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Sets;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
@@ -33,6 +34,7 @@ import java.util.regex.Pattern;
 /** The JSON file that maps each token's name to its hash and its rights. In memory, grants are keyed by hash. */
 public final class GrantsFile {
     private static final List<String> FIELD_NAMES = List.of("sha256", "permission", "databases", "database_prefixes");
+    private static final String TRUST_FIELD_NAME = "trust_blocks";
     private static final Pattern HASH_PATTERN = Pattern.compile("[0-9a-f]{64}");
     private static final Gson GSON =
             new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create();
@@ -66,10 +68,13 @@ public final class GrantsFile {
         Map<String, Grant> grants = new LinkedHashMap<>();
         StrictJson.parseObject(content).asMap().forEach((name, value) -> {
             checkArgument(
-                    value.isJsonObject() && value.getAsJsonObject().keySet().equals(Set.copyOf(FIELD_NAMES)),
-                    "Token '%s' must have exactly the fields %s",
+                    value.isJsonObject()
+                            && Sets.difference(value.getAsJsonObject().keySet(), Set.of(TRUST_FIELD_NAME))
+                                    .equals(Set.copyOf(FIELD_NAMES)),
+                    "Token '%s' must have exactly the fields %s, and optionally %s",
                     name,
-                    FIELD_NAMES);
+                    FIELD_NAMES,
+                    TRUST_FIELD_NAME);
             JsonObject entry = value.getAsJsonObject();
             String hash = getString(name, entry.get("sha256"));
             checkArgument(
@@ -80,7 +85,8 @@ public final class GrantsFile {
                     name,
                     Permission.parseName(getString(name, entry.get("permission"))),
                     getStrings(name, entry.get("databases")),
-                    getStrings(name, entry.get("database_prefixes")));
+                    getStrings(name, entry.get("database_prefixes")),
+                    entry.has(TRUST_FIELD_NAME) && getBoolean(name, entry.get(TRUST_FIELD_NAME)));
             checkArgument(grants.put(hash, grant) == null, "Token '%s' has the sha256 of another token", name);
         });
         return grants;
@@ -93,6 +99,15 @@ public final class GrantsFile {
                 tokenName,
                 value);
         return value.getAsString();
+    }
+
+    private static boolean getBoolean(String tokenName, JsonElement value) {
+        checkArgument(
+                value.isJsonPrimitive() && value.getAsJsonPrimitive().isBoolean(),
+                "Token '%s' has %s where true or false is expected",
+                tokenName,
+                value);
+        return value.getAsBoolean();
     }
 
     private static List<String> getStrings(String tokenName, JsonElement value) {
@@ -110,6 +125,9 @@ public final class GrantsFile {
             entry.addProperty("permission", grant.permission().toString());
             entry.add("databases", GSON.toJsonTree(grant.databases()));
             entry.add("database_prefixes", GSON.toJsonTree(grant.databasePrefixes()));
+            if (grant.trustsBlocks()) {
+                entry.addProperty(TRUST_FIELD_NAME, true);
+            }
             json.add(grant.name(), entry);
         });
         return GSON.toJson(json) + "\n";

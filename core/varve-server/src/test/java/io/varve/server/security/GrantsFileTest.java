@@ -34,6 +34,20 @@ class GrantsFileTest {
                 .isEqualTo("rw-r-----");
     }
 
+    @Test
+    void blocksAreTrustedOnlyByExplicitGrant() throws IOException {
+        Path file = directory.resolve("grants.json");
+        Grant trusted = Grant.forAllDatabases("trusted", Permission.WRITE).withTrustedBlocks(true);
+        GrantsFile.addGrant(file, Token.generate(), GRANT);
+        GrantsFile.addGrant(file, Token.generate(), trusted);
+
+        assertThat(GrantsFile.readGrants(file).values())
+                .extracting(Grant::trustsBlocks)
+                .containsExactly(false, true);
+        Files.writeString(file, Files.readString(file).replace("true", "\"false\""));
+        assertThatThrownBy(() -> GrantsFile.readGrants(file)).hasMessageContaining("true or false");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "databases, database, exactly the fields",
