@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Why offsets are part of a version](consumer-offsets.md)
 - [Restore by lineage, and expiry without reference counts](restore-and-expiry.md)
 - [Erasing expired values](erasure.md)
+- [Bounded repacking](bounded-repacking.md)
 - [Usage and policies](policies.md)
 - [Online backup](backup.md)
 - [Tokens, TLS and HTTP](security.md)

@@ -112,10 +112,12 @@ class ReleaseEstimatePage(_message.Message):
     def __init__(self, horizon: _Optional[int] = ..., version_count: _Optional[int] = ..., tagged_version_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., continuation: _Optional[bytes] = ..., observed_version: _Optional[int] = ...) -> None: ...
 
 class GetErasure(_message.Message):
-    __slots__ = ("with_retained",)
+    __slots__ = ("with_retained", "expedited_position")
     WITH_RETAINED_FIELD_NUMBER: _ClassVar[int]
+    EXPEDITED_POSITION_FIELD_NUMBER: _ClassVar[int]
     with_retained: bool
-    def __init__(self, with_retained: bool = ...) -> None: ...
+    expedited_position: int
+    def __init__(self, with_retained: bool = ..., expedited_position: _Optional[int] = ...) -> None: ...
 
 class ErasureStatus(_message.Message):
     __slots__ = ("log_position", "pending_position", "retained", "is_dropped")

@@ -26,7 +26,8 @@ public final class Erasure {
 
     static Call<Erasure> startRead(Database database) {
         return database.startRead(
-                newRequest(/* withRetained= */ true), response -> new Erasure(database, response.getErasure()));
+                Request.newBuilder().setGetErasure(GetErasure.newBuilder().setWithRetained(true)),
+                response -> new Erasure(database, response.getErasure()));
     }
 
     /**
@@ -47,15 +48,28 @@ public final class Erasure {
 
     /** Asks the cluster whether the store is free of the blocks, metadata and messages of those versions. That excludes backups, writes that the store applies late, and the other copies that docs/history.md lists. See also {@link #getRetainedVersions}. */
     public boolean isComplete() {
-        return startCheck().awaitResult();
+        return startCheck(GetErasure.newBuilder()).awaitResult();
     }
 
     public CompletableFuture<Boolean> isCompleteAsync() {
-        return startCheck().toFuture();
+        return startCheck(GetErasure.newBuilder()).toFuture();
     }
 
     /**
-     * Polls {@link #isComplete}, and returns false if {@code timeout} passes first.
+     * Like {@link #isComplete}, and also asks the shard's leader to erase now what a retention policy has expired. Such blocks
+     * otherwise stay for up to a day in objects that they share with retained ones. A call that no leader answers expedites nothing,
+     * so repeat it until it returns true.
+     */
+    public boolean expediteAndCheck() {
+        return startExpeditingCheck().awaitResult();
+    }
+
+    public CompletableFuture<Boolean> expediteAndCheckAsync() {
+        return startExpeditingCheck().toFuture();
+    }
+
+    /**
+     * Polls {@link #expediteAndCheck}, and returns false if {@code timeout} passes first.
      *
      * @throws UnavailableException if the cluster is unavailable at the end of {@code timeout}
      */
@@ -65,7 +79,7 @@ public final class Erasure {
                 remaining.compareTo(Duration.ZERO) > 0;
                 remaining = timeout.minus(stopwatch.elapsed())) {
             try {
-                if (isComplete()) {
+                if (expediteAndCheck()) {
                     return true;
                 }
             } catch (UnavailableException e) {
@@ -73,17 +87,17 @@ public final class Erasure {
             }
             Thread.sleep(Comparators.min(remaining, POLL_INTERVAL).toMillis());
         }
-        return isComplete();
+        return expediteAndCheck();
     }
 
-    private Call<Boolean> startCheck() {
+    private Call<Boolean> startExpeditingCheck() {
+        return startCheck(GetErasure.newBuilder().setExpeditedPosition(initialStatus.getLogPosition()));
+    }
+
+    private Call<Boolean> startCheck(GetErasure.Builder check) {
         return database.startRead(
-                newRequest(/* withRetained= */ false),
+                Request.newBuilder().setGetErasure(check),
                 response -> !response.getErasure().hasPendingPosition()
                         || response.getErasure().getPendingPosition() > initialStatus.getLogPosition());
-    }
-
-    private static Request.Builder newRequest(boolean withRetained) {
-        return Request.newBuilder().setGetErasure(GetErasure.newBuilder().setWithRetained(withRetained));
     }
 }

@@ -29,7 +29,8 @@ public final class ErasureCommand extends ReadCommand {
     @Option(
             names = "--wait",
             paramLabel = "DURATION",
-            description = "Waits at most this long, such as 10m, and fails if the erasure is then incomplete.")
+            description =
+                    "Waits at most this long, such as 10m, and fails if the erasure is then incomplete. What a retention policy has expired is then erased now, instead of within a day.")
     private @Nullable Duration waitTimeout;
 
     @Override

@@ -1,5 +1,6 @@
 package io.varve.engine.block;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.ObjectEntry;
 import io.varve.engine.store.CorruptObjectException;
@@ -44,13 +45,17 @@ public record BlockObject(String name, ObjectEntry entry) {
         return streamReferencedIndexes().mapToObj(blocks::get).toList();
     }
 
-    /** Returns the key in {@link Family#RELOCATIONS} of each referenced block. */
-    List<ByteString> getRelocationKeys() {
+    /** Adds the relocation key and the owner to each result of {@link #extractBlocks}. */
+    List<RepackLayout.Block> describeBlocks(List<ByteString> blocks) {
         long[] offsets = computeOffsets();
-        return streamReferencedIndexes()
-                .mapToObj(index -> entry.getRelocationKeysCount() > 0
-                        ? entry.getRelocationKeys(index)
-                        : ByteString.copyFrom(Relocations.encodeKey(name, offsets[index])))
+        return Streams.mapWithIndex(
+                        streamReferencedIndexes(),
+                        (index, referenceIndex) -> new RepackLayout.Block(
+                                entry.getRelocationKeysCount() > 0
+                                        ? entry.getRelocationKeys(index)
+                                        : ByteString.copyFrom(Relocations.encodeKey(name, offsets[index])),
+                                BlockOwners.getOwner(entry, index),
+                                blocks.get((int) referenceIndex)))
                 .toList();
     }
 

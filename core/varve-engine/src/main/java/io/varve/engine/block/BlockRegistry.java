@@ -39,27 +39,34 @@ public final class BlockRegistry {
         if (request.getInternal().getUploadsCount() > 0) {
             if (request.getInternal().getUploads(0).hasShare()) {
                 return SharedUploads.registerShare(
-                                decision, request.getInternal().getUploads(0).getShare())
+                                decision,
+                                request.getDatabase(),
+                                request.getInternal().getUploads(0).getShare())
                         .iterator();
             }
-            request.getInternal().getUploadsList().forEach(upload -> registerUpload(decision, upload, List.of()));
+            List<Integer> owners = List.of(BlockOwners.computeOwner(request.getDatabase()));
+            request.getInternal()
+                    .getUploadsList()
+                    .forEach(upload -> registerUpload(decision, upload, owners, List.of()));
             return locateBlocksFrom(request.getInternal().getUploadsList(), 0);
         }
         for (TableChange change : Requests.getChanges(request)) {
             for (NewBlock block : change.getAddedBlocksList()) {
-                locations.add(decision.addInlineBlock(block));
+locations.add(decision.addInlineBlock(request.getDatabase(), block));
             }
         }
         return locations.iterator();
     }
 
     /** Registers the pack {@code name}. {@code checksumSum} is the sum of the CRC-32C values of its blocks. */
-    static void registerPack(WriteBatch batch, String name, List<Integer> blockSizes, int checksumSum) {
+    static void registerPack(
+            WriteBatch batch, String name, List<Integer> blockSizes, List<Integer> owners, int checksumSum) {
         OBJECTS.put(
                 batch,
                 Keys.encode(name),
                 ObjectEntry.newBuilder()
                         .addAllBlockSizes(blockSizes)
+                        .addAllOwners(BlockOwners.encodeOwners(owners))
                         .setChecksumSum(checksumSum)
                         .build());
     }
@@ -99,6 +106,7 @@ public final class BlockRegistry {
                     pack.sections().stream()
                             .flatMap(section -> section.getBlockSizesList().stream())
                             .toList(),
+                    List.of(),
                     pack.sections().stream()
                             .mapToInt(LogSection::getChecksumSum)
                             .sum());
@@ -130,11 +138,13 @@ public final class BlockRegistry {
         }
     }
 
-    static void registerUpload(Decision decision, UploadedObject upload, List<ByteString> relocationKeys) {
+    static void registerUpload(
+            Decision decision, UploadedObject upload, List<Integer> owners, List<ByteString> relocationKeys) {
         OBJECTS.put(
                 decision.getBatch(),
                 Keys.encode(upload.getObject()),
                 createEntry(decision, upload)
+                        .addAllOwners(BlockOwners.encodeOwners(owners))
                         .addAllRelocationKeys(relocationKeys)
                         .build());
     }

@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 
 /** Uploads and reads block bytes. Any node may do both for any shard. Thread-safe. */
 public final class BlockStore {
@@ -49,10 +50,16 @@ public final class BlockStore {
     public CompletableFuture<Request> uploadBlocks(int shard, long generation, Request request) {
         List<ByteString> blocks = new ArrayList<>();
         Request.Builder stripped = moveBlocks(request, blocks);
-        List<CompletableFuture<UploadedObject>> uploads = groupBlocks(blocks).stream()
-                .map(group -> writeObject(
-                        shard, generation, ShardLayout.getDataDirectory(generation), group, Priority.FOREGROUND))
-                .toList();
+        // Small blocks share an object to save store writes. Large ones upload in parallel.
+        List<CompletableFuture<UploadedObject>> uploads =
+                splitBlocks(blocks, ByteString::size, Limits.MAX_STORED_BLOCK_BYTES).stream()
+                        .map(group -> writeObject(
+                                shard,
+                                generation,
+                                ShardLayout.getDataDirectory(generation),
+                                group,
+                                Priority.FOREGROUND))
+                        .toList();
         return Futures.collectResults(uploads)
                 .thenApply(objects -> stripped.setInternal(
                                 request.getInternal().toBuilder().addAllUploads(objects))
@@ -135,19 +142,20 @@ public final class BlockStore {
         return blocks;
     }
 
-    /** Small blocks share an object to save store writes. Large ones upload in parallel. */
-    private static List<List<ByteString>> groupBlocks(List<ByteString> blocks) {
-        List<List<ByteString>> groups = new ArrayList<>();
+    /** Splits {@code blocks} into runs for objects of at most {@code maxObjectBytes}, or of one larger block. */
+    static <T> List<List<T>> splitBlocks(List<T> blocks, ToIntFunction<T> sizeFunction, int maxObjectBytes) {
+        List<List<T>> groups = new ArrayList<>();
         int groupBytes = 0;
-        for (ByteString block : blocks) {
+        for (T block : blocks) {
+            int blockBytes = sizeFunction.applyAsInt(block);
             if (groups.isEmpty()
-                    || groupBytes + block.size() > Limits.MAX_STORED_BLOCK_BYTES
+                    || groupBytes + blockBytes > maxObjectBytes
                     || groups.get(groups.size() - 1).size() == MAX_BLOCKS_PER_OBJECT) {
                 groups.add(new ArrayList<>());
                 groupBytes = 0;
             }
             groups.get(groups.size() - 1).add(block);
-            groupBytes += block.size();
+            groupBytes += blockBytes;
         }
         return groups;
     }

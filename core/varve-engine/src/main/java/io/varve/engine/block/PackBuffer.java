@@ -19,6 +19,7 @@ final class PackBuffer {
     final long position;
     final String name;
     final List<Integer> blockSizes = new ArrayList<>();
+    final List<Integer> owners = new ArrayList<>();
     int checksumSum;
     int byteCount;
 
@@ -29,7 +30,8 @@ final class PackBuffer {
         this.name = pack.name();
     }
 
-    void addBlock(ByteString block) {
+    void addBlock(int owner, ByteString block) {
+        owners.add(owner);
         blockSizes.add(block.size());
         for (int offset = 0; offset < block.size(); ) {
             if (byteCount % CHUNK_BYTES == 0) {

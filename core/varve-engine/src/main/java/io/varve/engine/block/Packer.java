@@ -118,7 +118,8 @@ public final class Packer {
         PackBuffer pack = buffer == null ? new PackBuffer(decision.getOpenPack()) : buffer;
         buffer = pack;
         long previousBytes = pack.byteCount;
-        decision.getInlineBlocks().forEach(pack::addBlock);
+        int owner = BlockOwners.computeOwner(decision.getInlineDatabase());
+        decision.getInlineBlocks().forEach(block -> pack.addBlock(owner, block));
         bufferedBytes += pack.byteCount - previousBytes;
         pack.checksumSum += decision.getInlineChecksumSum();
         // A full pack would delay the log for long on a saturated link. A pack for one commit costs as much as an
@@ -137,7 +138,7 @@ public final class Packer {
         }
         buffer = null;
         WriteBatch registration = new WriteBatch();
-        BlockRegistry.registerPack(registration, pack.name, pack.blockSizes, pack.checksumSum);
+        BlockRegistry.registerPack(registration, pack.name, pack.blockSizes, pack.owners, pack.checksumSum);
         appendRegistration(registration);
         PackIdentity identity = new PackIdentity(pack.name, writer.getStreamId(), pack.byteCount);
         // Until the registration is durable, a successor can give the same name to other blocks.

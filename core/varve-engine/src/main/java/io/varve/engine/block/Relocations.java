@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.varve.engine.format.Deferral;
 import io.varve.engine.format.LocationRecord;
 import io.varve.engine.format.ObjectEntry;
 import io.varve.engine.index.Cursor;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Releases single blocks of shared objects, and records where repacking moved the others. A block entry keeps its
@@ -34,6 +36,9 @@ import java.util.TreeSet;
 public final class Relocations {
     private static final StateFamily<BlockLocation> RELOCATIONS = new StateFamily<>(
             Family.RELOCATIONS, LocationRecord.parser(), CatalogRecords::toRecord, CatalogRecords::toMessage);
+
+    /** A new object, and the blocks that were copied to it. */
+    public record Replacement(UploadedObject upload, List<RepackLayout.Block> blocks) {}
 
     private Relocations() {}
 
@@ -59,8 +64,14 @@ public final class Relocations {
         return index >= 0 && !entry.getReleasedIndexesList().contains(index);
     }
 
-    /** Releases the blocks whose entries, which held {@code originals}, this decision deletes. Call it at most once. */
-    public static void releaseBlocks(Decision decision, List<BlockLocation> originals) {
+    /**
+     * Releases the blocks whose entries, which held {@code originals}, this decision deletes. Call it at most once.
+     *
+     * @param deferral the release, if the repacking may wait
+     * @return the unregistered objects
+     */
+    public static List<BlockObject> releaseBlocks(
+            Decision decision, List<BlockLocation> originals, @Nullable Deferral deferral) {
         IndexView view = decision.getView();
         view.prefetchKeys(Family.RELOCATIONS, Lists.transform(originals, Relocations::encodeKey));
         Map<String, List<BlockLocation>> locationsByObject = new LinkedHashMap<>();
@@ -73,13 +84,24 @@ public final class Relocations {
                     .computeIfAbsent(location.getObject(), name -> new ArrayList<>())
                     .add(location);
         }
-        for (BlockObject object : loadObjects(view, List.copyOf(locationsByObject.keySet()))) {
-            releaseOffsets(decision, object, requireNonNull(locationsByObject.get(object.name())));
+        List<String> names = List.copyOf(locationsByObject.keySet());
+        view.prefetchKeys(Family.REPACKS, Lists.transform(names, Keys::encode));
+        List<BlockObject> unregistered = new ArrayList<>();
+        for (BlockObject object : loadObjects(view, names)) {
+            ObjectEntry.Builder entry = markReleased(object, requireNonNull(locationsByObject.get(object.name())));
+            if (entry.getReleasedIndexesCount() == entry.getBlockSizesCount()) {
+                unregisterObject(decision, object);
+                unregistered.add(object);
+            } else {
+                scheduleRepack(decision, object.name(), entry, deferral);
+                OBJECTS.put(decision.getBatch(), Keys.encode(object.name()), entry.build());
+            }
         }
+        return unregistered;
     }
 
-    /** Returns up to {@code maxCount} objects after {@code afterName} that have both released and referenced blocks. */
-    public static List<BlockObject> findPartlyReleased(IndexView view, String afterName, int maxCount) {
+    /** Returns up to {@code maxCount} objects after {@code afterName} that are queued for repacking. */
+    public static List<BlockObject> findQueuedObjects(IndexView view, String afterName, int maxCount) {
         Cursor cursor = view.scan(Family.REPACKS, Keys.getPrefixEnd(Keys.encode(afterName)), Keys.getNamesEnd());
         List<String> names = new ArrayList<>();
         while (names.size() < maxCount && cursor.next()) {
@@ -88,24 +110,29 @@ public final class Relocations {
         return loadObjects(view, names);
     }
 
-    /** Replaces {@code sources} with {@code upload}, which holds their referenced blocks in order. */
-    public static void replaceObjects(Decision decision, List<BlockObject> sources, UploadedObject upload) {
-        List<ByteString> keys = new ArrayList<>();
-        List<BlockObject> current = loadObjects(decision.getView(), Lists.transform(sources, BlockObject::name));
-        checkState(current.equals(sources), "The sources of '%s' changed during repacking", upload.getObject());
-        for (BlockObject source : sources) {
-            keys.addAll(source.getRelocationKeys());
-            decision.getBatch().delete(Family.REPACKS, Keys.encode(source.name()));
-            BlockRegistry.releaseObject(decision, source.name());
-        }
-        BlockRegistry.registerUpload(decision, upload, keys);
-        List<BlockLocation> locations = BlockRegistry.locateBlocks(List.of(upload));
-        for (int index = 0; index < keys.size(); index++) {
-            RELOCATIONS.put(decision.getBatch(), keys.get(index).toByteArray(), locations.get(index));
+    /** Replaces {@code sources} with {@code replacements}, which hold all their referenced blocks. */
+    public static void replaceObjects(Decision decision, List<BlockObject> sources, List<Replacement> replacements) {
+        List<String> names = Lists.transform(sources, BlockObject::name);
+        checkState(
+                loadObjects(decision.getView(), names).equals(sources),
+                "The objects %s changed during repacking",
+                names);
+        sources.forEach(source -> unregisterObject(decision, source));
+        for (Replacement replacement : replacements) {
+            List<ByteString> keys = Lists.transform(replacement.blocks(), RepackLayout.Block::relocationKey);
+            BlockRegistry.registerUpload(
+                    decision,
+                    replacement.upload(),
+                    Lists.transform(replacement.blocks(), RepackLayout.Block::owner),
+                    keys);
+            List<BlockLocation> locations = BlockRegistry.locateBlocks(List.of(replacement.upload()));
+            for (int index = 0; index < keys.size(); index++) {
+                RELOCATIONS.put(decision.getBatch(), keys.get(index).toByteArray(), locations.get(index));
+            }
         }
     }
 
-    private static void releaseOffsets(Decision decision, BlockObject object, List<BlockLocation> locations) {
+    private static ObjectEntry.Builder markReleased(BlockObject object, List<BlockLocation> locations) {
         ObjectEntry.Builder entry = object.entry().toBuilder();
         long[] offsets = object.computeOffsets();
         Set<Integer> indexes = new TreeSet<>(object.entry().getReleasedIndexesList());
@@ -119,17 +146,38 @@ public final class Relocations {
                     offset);
             entry.putReleasedChecksums(index, location.getChecksum());
         }
-        byte[] key = Keys.encode(object.name());
-        if (indexes.size() < object.entry().getBlockSizesCount()) {
-            OBJECTS.put(
-                    decision.getBatch(),
-                    key,
-                    entry.clearReleasedIndexes().addAllReleasedIndexes(indexes).build());
-            decision.getBatch().put(Family.REPACKS, key, new byte[0]);
+        return entry.clearReleasedIndexes().addAllReleasedIndexes(indexes);
+    }
+
+    /** An open shared upload is never deferred, because its next commit replaces its entry. */
+    private static void scheduleRepack(
+            Decision decision, String name, ObjectEntry.Builder entry, @Nullable Deferral deferral) {
+        if (decision.getView().get(Family.REPACKS, Keys.encode(name)) != null) {
             return;
         }
+        if (deferral == null || isHalfReleased(entry) || SharedUploads.isOpen(decision.getView(), name)) {
+            decision.getBatch().put(Family.REPACKS, Keys.encode(name), new byte[0]);
+        } else {
+            DeferredRepacks.addDeferral(decision, name, entry, deferral);
+        }
+    }
+
+    private static boolean isHalfReleased(ObjectEntry.Builder entry) {
+        long releasedBytes = entry.getReleasedIndexesList().stream()
+                .mapToLong(entry::getBlockSizes)
+                .sum();
+        return 2 * releasedBytes
+                >= entry.getBlockSizesList().stream()
+                        .mapToLong(Integer::longValue)
+                        .sum();
+    }
+
+    private static void unregisterObject(Decision decision, BlockObject object) {
         if (object.entry().getReleasedIndexesCount() > 0) {
-            decision.getBatch().delete(Family.REPACKS, key);
+            decision.getBatch().delete(Family.REPACKS, Keys.encode(object.name()));
+        }
+        for (Deferral deferral : object.entry().getDeferralsList()) {
+            decision.getBatch().delete(Family.DEFERRED_REPACKS, DeferredRepacks.encodeKey(deferral, object.name()));
         }
         BlockRegistry.releaseObject(decision, object.name());
     }

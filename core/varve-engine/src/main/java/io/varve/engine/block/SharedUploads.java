@@ -23,9 +23,10 @@ public final class SharedUploads {
     private SharedUploads() {}
 
     /** Marks the blocks of {@code share} as referenced, and returns their locations. */
-    static List<BlockLocation> registerShare(Decision decision, UploadShare share) {
+    static List<BlockLocation> registerShare(Decision decision, String database, UploadShare share) {
         byte[] key = Keys.encode(share.getObject().getObject());
-        ObjectEntry.Builder entry = BlockRegistry.createEntry(decision, share.getObject());
+        ObjectEntry.Builder entry =
+                BlockRegistry.createEntry(decision, share.getObject()).addOwners(BlockOwners.computeOwner(database));
         ObjectEntry previous = OBJECTS.get(decision.getView(), key);
         IntStream releasedIndexes = previous == null
                 ? IntStream.range(0, entry.getBlockSizesCount())

@@ -1,5 +1,9 @@
 package io.varve.engine.catalog;
 
+import com.google.common.collect.Streams;
+import io.varve.engine.block.BlockObject;
+import io.varve.engine.block.DeferredRepacks;
+import io.varve.engine.block.SweepSchedule;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.ErasureEntry;
 import io.varve.engine.format.ReleaseEntry;
@@ -19,6 +23,8 @@ import io.varve.protocol.v1.Response;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The durable queue of finished releases whose deleted entries and blocks the store may still hold. */
@@ -50,12 +56,16 @@ public final class ErasureQueue {
         byte[] databaseKey = Keys.encode(request.getDatabase());
         Cursor erasures = view.scan(Family.ERASURES, databaseKey, Keys.getPrefixEnd(databaseKey));
         ReleaseEntry release = ReleaseQueue.RELEASES.get(view, databaseKey);
+        OptionalLong deferredPosition = DeferredRepacks.findFirstPosition(view, request.getDatabase());
         if (!ErasureMigration.isComplete(view) || query.awaitsLeftoverSweep()) {
             status.setPendingPosition(0);
-        } else if (erasures.next()) {
-            status.setPendingPosition(decodeItem(erasures).firstPosition());
-        } else if (release != null) {
-            status.setPendingPosition(release.getFirstPosition());
+        } else {
+            Streams.concat(
+                            deferredPosition.stream(),
+                            erasures.next() ? LongStream.of(decodeItem(erasures).firstPosition()) : LongStream.empty(),
+                            release != null ? LongStream.of(release.getFirstPosition()) : LongStream.empty())
+                    .min()
+                    .ifPresent(status::setPendingPosition);
         }
         if (request.getGetErasure().getWithRetained()) {
             if (database.getDropped() && !database.hasPendingImport()) {
@@ -68,6 +78,41 @@ public final class ErasureQueue {
             }
         }
         return Response.newBuilder().setErasure(status).build();
+    }
+
+    /** Ends the deferral of the releases of {@code database} up to the log position {@code position}, if it has any. */
+    public static void expediteErasures(Decision decision, String database, long position) {
+        IndexView view = decision.getView();
+        ReleaseEntry release = ReleaseQueue.RELEASES.get(view, Keys.encode(database));
+        if ((release != null && release.getHasPolicyExpiry())
+                || DeferredRepacks.findFirstPosition(view, database).orElse(Long.MAX_VALUE) <= position) {
+            DeferredRepacks.markUrgent(decision, database, Math.min(position, decision.getLogPosition()));
+        }
+    }
+
+    /**
+     * Keeps the releases that were deferred in {@code objects}, which this decision unregisters, pending until the next sweep (R53).
+     * An erasure that has not reached its last stage waits for a later sweep anyway. Any other has seen the objects' generations retire.
+     */
+    public static void awaitDeletion(Decision decision, List<BlockObject> objects) {
+        List<byte[]> keys = objects.stream()
+                .flatMap(object -> object.entry().getDeferralsList().stream())
+                .distinct()
+                .map(deferral -> encodeKey(deferral.getDatabase(), deferral.getFirstPosition()))
+                .toList();
+        decision.getView().prefetchKeys(Family.ERASURES, keys);
+        for (byte[] key : keys) {
+            ErasureEntry entry = ERASURES.get(decision.getView(), key);
+            if (entry == null || entry.hasSweepTimeMs()) {
+                ERASURES.put(
+                        decision.getBatch(),
+                        key,
+                        ErasureEntry.newBuilder()
+                                .setUploadGeneration(0)
+                                .setSweepTimeMs(SweepSchedule.getSingleSweepMillis(decision))
+                                .build());
+            }
+        }
     }
 
     /** Returns up to {@code maxCount} items in key order, from the first or from the one after {@code previous}. */

@@ -16,6 +16,7 @@ import io.varve.protocol.v1.Response;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Expires versions, and counts what an expiry or a drop would release. */
@@ -26,6 +27,18 @@ public final class Expiry {
 
     /** Raises the expiry horizon, at most to the head and to {@code minBaseVersion} of the open transactions. */
     public static Response expireVersions(Decision decision, Request request, OptionalLong minBaseVersion) {
+        // A policy may already have expired the versions that the caller wants erased.
+        ErasureQueue.expediteErasures(decision, request.getDatabase(), decision.getLogPosition());
+        long horizon = raiseHorizon(decision, request, minBaseVersion, ReleaseQueue::addDatabase);
+        return Response.newBuilder()
+                .setReceipt(Databases.newReceipt(
+                        request, horizon, decision.getWallTime().millis()))
+                .build();
+    }
+
+    /** Returns the new horizon. If it has risen, {@code releaser} queues the database. */
+    static long raiseHorizon(
+            Decision decision, Request request, OptionalLong minBaseVersion, BiConsumer<Decision, String> releaser) {
         String name = request.getDatabase();
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
         long beforeVersion =
@@ -33,12 +46,9 @@ public final class Expiry {
         long horizon = computeHorizon(database, beforeVersion, minBaseVersion);
         if (horizon > Retention.getHorizon(database)) {
             Databases.putDatabase(decision, name, database.toBuilder().setExpiryHorizon(horizon));
-            ReleaseQueue.addDatabase(decision, name);
+            releaser.accept(decision, name);
         }
-        return Response.newBuilder()
-                .setReceipt(Databases.newReceipt(
-                        request, horizon, decision.getWallTime().millis()))
-                .build();
+        return horizon;
     }
 
     public static Response estimateRelease(Query query, Request request, OptionalLong minBaseVersion) {

@@ -2,7 +2,10 @@ package io.varve.engine.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.engine.block.BlockObject;
+import io.varve.engine.block.DeferredRepacks;
 import io.varve.engine.block.Relocations;
+import io.varve.engine.format.Deferral;
 import io.varve.engine.format.ReleaseEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -11,8 +14,10 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.StateFamily;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The durable queue of database names that have lost versions, and the bounded steps that delete their entries. */
 public final class ReleaseQueue {
@@ -28,20 +33,33 @@ public final class ReleaseQueue {
 
     private ReleaseQueue() {}
 
-    /** A scan in progress continues and then repeats, so frequent expiries cannot keep it from finishing. */
+    /** Queues versions that a caller has removed. Their erasure, and that of all earlier ones, is not deferred. */
     static void addDatabase(Decision decision, String name) {
         addDatabase(decision, name, decision.getLogPosition());
     }
 
     /** Queues versions that were removed at or after the log position {@code firstPosition}. */
     static void addDatabase(Decision decision, String name, long firstPosition) {
+        DeferredRepacks.markUrgent(decision, name, decision.getLogPosition());
+        queueScan(decision, name, firstPosition, /* isPolicyExpiry= */ false);
+    }
+
+    /** Queues versions that a retention policy has expired. Their blocks may stay in shared objects for a day. */
+    static void addPolicyExpiry(Decision decision, String name) {
+        queueScan(decision, name, decision.getLogPosition(), /* isPolicyExpiry= */ true);
+    }
+
+    /** A scan in progress continues and then repeats, so frequent expiries cannot keep it from finishing. */
+    private static void queueScan(Decision decision, String name, long firstPosition, boolean isPolicyExpiry) {
         ReleaseEntry previous = RELEASES.get(decision.getView(), Keys.encode(name));
         ReleaseEntry.Builder entry =
                 previous == null ? ReleaseEntry.newBuilder().setFirstPosition(firstPosition) : previous.toBuilder();
         if (!entry.getRepeat()) {
             entry.setRepeatPosition(firstPosition);
         }
-        entry.setRepeat(!entry.getContinuation().isEmpty()).setLogPosition(decision.getLogPosition());
+        entry.setRepeat(!entry.getContinuation().isEmpty())
+                .setLogPosition(decision.getLogPosition())
+                .setHasPolicyExpiry(isPolicyExpiry || entry.getHasPolicyExpiry());
         RELEASES.put(decision.getBatch(), Keys.encode(name), entry.build());
     }
 
@@ -73,7 +91,10 @@ public final class ReleaseQueue {
         }
         GarbageScan scan = new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name)));
         GarbageScan.Page page = scan.readPage(DatabaseFamily.RELEASED, entry.getContinuation(), maxEntryCount);
-        Relocations.releaseBlocks(decision, scan.getLocations(page.entries()));
+        List<BlockObject> unregistered =
+                Relocations.releaseBlocks(decision, scan.getLocations(page.entries()), findDeferral(view, name, entry));
+        ErasureQueue.awaitDeletion(decision, unregistered);
+        deletedBytes.put(Family.DEFERRED_REPACKS, DeferredRepacks.countKeyBytes(unregistered));
         Usage.releaseBlocks(decision, name, page.entries());
         for (GarbageScan.Entry garbage : page.entries()) {
             decision.getBatch()
@@ -101,5 +122,14 @@ public final class ReleaseQueue {
                             .build());
         }
         return Optional.of(new Step(name, !isFinished, deletedBytes));
+    }
+
+    private static @Nullable Deferral findDeferral(IndexView view, String name, ReleaseEntry entry) {
+        return entry.getHasPolicyExpiry() && !DeferredRepacks.isUrgent(view, name, entry.getFirstPosition())
+                ? Deferral.newBuilder()
+                        .setDatabase(name)
+                        .setFirstPosition(entry.getFirstPosition())
+                        .build()
+                : null;
     }
 }

@@ -26,7 +26,7 @@ import java.util.function.Function;
  * @param endMillis its time of day at this pass. The two only select the databases that are due
  * @param isFirst whether the leader has made no pass yet, so that the shard may have missed some
  */
-public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
+public record RetentionPass(int shard, long startMillis, long endMillis, boolean isFirst) {
     private static final int DATABASES_PER_STEP = 128;
 
     /** An expiry causes a scan of its database and an erasure, so it is rare compared with the retention. */
@@ -70,7 +70,7 @@ public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
                 long maxHorizon = Math.min(
                         minBaseVersions.apply(name).orElse(database.getVersion()),
                         findMaxHorizon(decision, name, database, policy));
-                Expiry.expireVersions(decision, expiry, OptionalLong.of(maxHorizon));
+                Expiry.raiseHorizon(decision, expiry, OptionalLong.of(maxHorizon), ReleaseQueue::addPolicyExpiry);
                 hasExpired = true;
             }
         }
@@ -116,14 +116,17 @@ public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
         return TimeUnit.MICROSECONDS.toMillis(ageMicros);
     }
 
-    /** A database is due once in each period, at a phase that depends on its name, and after a change of its retention. */
+    /**
+     * A database is due once in each period, and after a change of its retention. The phase depends only on the shard, so databases
+     * with equal retention release a pack in the same round, and it needs no repacking.
+     */
     private boolean isDue(IndexView view, String name, DatabaseEntry database, PolicyEntry policy) {
         if (!policy.hasRetentionMs() || policy.getRetentionMs() > endMillis) {
             return false;
         }
         int periodMillis =
                 (int) Longs.constrainToRange(policy.getRetentionMs() / EXPIRIES_PER_RETENTION, 1, MAX_PERIOD_MILLIS);
-        int phaseMillis = Math.floorMod(Hashing.xxh3_64().hashCharsToLong(name), periodMillis);
+        int phaseMillis = Math.floorMod(Hashing.xxh3_64().hashIntToLong(shard), periodMillis);
         return policy.getRetentionChangeTimeMs() >= startMillis
                 || (startMillis + phaseMillis) / periodMillis != (endMillis + phaseMillis) / periodMillis
                 || (isFirst

@@ -31,6 +31,8 @@ public enum Family {
     RELOCATIONS(35, Access.RANGE),
     /** The finished releases whose deleted entries and blocks the store may still hold. */
     ERASURES(36, Access.RANGE),
+    /** The objects whose repacking may wait, by the database and the release that left blocks in them. */
+    DEFERRED_REPACKS(37, Access.RANGE),
     /** The seal slot of each ended epoch. */
     SEALS(11, Access.RANGE),
     OPEN_TRANSACTIONS(20, Access.RESIDENT),

@@ -31,7 +31,10 @@ public final class DatabaseTasks {
     public CompletableFuture<Void> expireByPolicies() {
         return context.stateMachine().decide(RetentionPass::preparePass).thenCompose(nowMillis -> {
             RetentionPass pass = new RetentionPass(
-                    previousPassMillis.orElse(nowMillis - FIRST_PASS_MILLIS), nowMillis, previousPassMillis.isEmpty());
+                    context.log().shard(),
+                    previousPassMillis.orElse(nowMillis - FIRST_PASS_MILLIS),
+                    nowMillis,
+                    previousPassMillis.isEmpty());
             return visitDatabases((decision, minName) -> pass.runStep(
                             decision, minName, name -> Transactions.findMinBaseVersion(decision.getView(), name)))
                     .thenRun(() -> previousPassMillis = OptionalLong.of(nowMillis));

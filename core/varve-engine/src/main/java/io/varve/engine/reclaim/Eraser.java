@@ -75,7 +75,7 @@ public final class Eraser {
         this.purgeIntervalMillis = SWEEP_INTERVALS_BETWEEN_PURGES * sweepInterval.toMillis();
     }
 
-    /** Advances each queued erasure. {@code isRepacked} tells whether no registered object holds a released block. */
+    /** Advances each queued erasure. {@code isRepacked} tells whether every object that is queued for repacking was repacked. */
     CompletableFuture<Void> runRound(boolean isRepacked) {
         List<ErasureQueue.Item> items = new ArrayList<>();
         return context.repeatSteps(() -> context.stateMachine()

@@ -1,5 +1,6 @@
 package io.varve.engine.reclaim;
 
+import io.varve.engine.block.DeferredRepacks;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.catalog.ErasureMigration;
 import io.varve.engine.catalog.ReleaseQueue;
@@ -16,6 +17,7 @@ public final class Releaser {
     private final ReclaimContext context;
     private final Eraser eraser;
     private String nextDatabase = "";
+    private byte[] nextDeferralKey = new byte[0];
     private int stepCount;
 
     public Releaser(ReclaimContext context, Eraser eraser) {
@@ -31,9 +33,11 @@ public final class Releaser {
     /** Visits each queued database and then each queued object once. Calls must not overlap. */
     public CompletableFuture<Void> runRound() {
         nextDatabase = "";
-        Repacker repacker = new Repacker(context, Relocations::findPartlyReleased);
+        nextDeferralKey = new byte[0];
+        Repacker repacker = new Repacker(context, Relocations::findQueuedObjects);
         return migrateShard()
                 .thenCompose(ignored -> context.repeatSteps(this::releaseEntries))
+                .thenCompose(ignored -> context.repeatSteps(this::queueDeferredObjects))
                 .thenCompose(ignored -> repacker.runSteps(Long.MAX_VALUE))
                 .thenCompose(ignored -> eraser.runRound(repacker.isComplete()));
     }
@@ -45,6 +49,16 @@ public final class Releaser {
                         nextName -> nextName.map(this::migrateFrom)
                                 .orElseGet(() -> CompletableFuture.completedFuture(null)),
                         context.log().store().getEventLoop());
+    }
+
+    private CompletableFuture<Boolean> queueDeferredObjects() {
+        return context.stateMachine()
+                .decide(decision ->
+                        DeferredRepacks.queueDueObjects(decision, nextDeferralKey, context.getStepEntryCount()))
+                .thenApply(nextKey -> {
+                    nextKey.ifPresent(key -> nextDeferralKey = key);
+                    return nextKey.isPresent();
+                });
     }
 
     private CompletableFuture<Boolean> releaseEntries() {

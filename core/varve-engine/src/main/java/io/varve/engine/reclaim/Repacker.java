@@ -1,12 +1,15 @@
 package io.varve.engine.reclaim;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockStore;
+import io.varve.engine.block.DeferredRepacks;
 import io.varve.engine.block.Relocations;
+import io.varve.engine.block.RepackLayout;
+import io.varve.engine.block.RepackLayout.Source;
 import io.varve.engine.block.SharedUploads;
+import io.varve.engine.catalog.ErasureQueue;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.index.Family;
@@ -27,7 +30,10 @@ import org.slf4j.LoggerFactory;
 final class Repacker {
     private static final Logger LOGGER = LoggerFactory.getLogger(Repacker.class);
     private static final int MAX_SOURCE_COUNT = 128;
-    private static final int MAX_SOURCE_BYTES = 8 << 20;
+    /** A step writes up to one object for each database, so a larger step needs fewer store writes for the same bytes. */
+    private static final long MAX_SOURCE_BYTES = 32 << 20;
+
+    private static final int MIN_STEPS_PER_MEMORY_POOL = 32;
 
     /** Finds the candidates of a pass in name order. */
     interface ObjectFinder {
@@ -41,8 +47,6 @@ final class Repacker {
     private boolean isComplete = true;
 
     private record Plan(List<BlockObject> sources, String lastName) {}
-
-    private record Source(BlockObject object, List<ByteString> blocks) {}
 
     Repacker(ReclaimContext context, ObjectFinder finder) {
         this.context = context;
@@ -80,7 +84,7 @@ final class Repacker {
                 });
     }
 
-    /** The sources, and the new object. */
+    /** The sources, and the new objects. */
     private static long estimateStepBytes(Plan plan) {
         return plan.sources().stream()
                         .mapToLong(source -> RequestMemory.estimateArrayBytes(source.computeBodySize()))
@@ -109,11 +113,12 @@ final class Repacker {
         String name = lastName;
         long byteCount = 0;
         long blockCount = 0;
+        long maxBytes = Math.min(MAX_SOURCE_BYTES, context.memoryPool().getCapacityBytes() / MIN_STEPS_PER_MEMORY_POOL);
         for (BlockObject object : finder.findObjects(view, lastName, MAX_SOURCE_COUNT)) {
             if (!SharedUploads.isOpen(view, object.name())) {
                 byteCount += object.computeBodySize();
                 blockCount += object.entry().getBlockSizesCount();
-                if (!sources.isEmpty() && (byteCount > MAX_SOURCE_BYTES || blockCount > context.getStepEntryCount())) {
+                if (!sources.isEmpty() && (byteCount > maxBytes || blockCount > context.getStepEntryCount())) {
                     break;
                 }
                 sources.add(object);
@@ -147,21 +152,31 @@ final class Repacker {
         if (sources.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
-        List<ByteString> blocks =
-                sources.stream().flatMap(source -> source.blocks().stream()).toList();
-        return new BlockStore(context.log().store())
-                .uploadObject(context.log().shard(), generation, blocks, Priority.BACKGROUND)
+        BlockStore blockStore = new BlockStore(context.log().store());
+        List<BlockObject> objects = Lists.transform(sources, Source::object);
+        return Futures.collectResults(RepackLayout.groupBlocks(sources).stream()
+                        .map(blocks -> blockStore
+                                .uploadObject(
+                                        context.log().shard(),
+                                        generation,
+                                        Lists.transform(blocks, RepackLayout.Block::data),
+                                        Priority.BACKGROUND)
+                                .thenApply(upload -> new Relocations.Replacement(upload, blocks)))
+                        .toList())
                 .thenComposeAsync(
-                        upload -> context.stateMachine().decide(decision -> {
-                            Relocations.replaceObjects(decision, Lists.transform(sources, Source::object), upload);
-                            return sources.stream()
-                                    .mapToLong(source -> source.object().name().length())
+                        replacements -> context.stateMachine().decide(decision -> {
+                            Relocations.replaceObjects(decision, objects, replacements);
+                            ErasureQueue.awaitDeletion(decision, objects);
+                            return objects.stream()
+                                    .mapToLong(object -> object.name().length())
                                     .sum();
                         }),
                         context.log().store().getEventLoop())
                 .thenApply(deletedBytes -> {
                     // A merge then drops the tombstones, which the next pass would have to skip.
                     context.indexWriter().recordDeletedBytes(Family.OBJECTS, deletedBytes);
+                    context.indexWriter()
+                            .recordDeletedBytes(Family.DEFERRED_REPACKS, DeferredRepacks.countKeyBytes(objects));
                     return true;
                 });
     }

@@ -27,6 +27,7 @@ public final class Decision {
     private final int stepBytes;
     private final List<ByteString> inlineBlocks = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
+    private String inlineDatabase = "";
     private long inlineBytes;
     private boolean closesPack;
     private int inlineChecksumSum;
@@ -107,8 +108,9 @@ public final class Decision {
     }
 
     /** Adds a block to this decision's segment, and returns the location that it will have in its pack. */
-    public BlockLocation addInlineBlock(NewBlock added) {
-        ByteString block = added.getData();
+public BlockLocation addInlineBlock(String database, NewBlock added) {
+inlineDatabase = database;
+ByteString block = added.getData();
         BlockLocation location = BlockLocation.newBuilder()
                 .setObject(openPack.name())
                 .setOffset(openPack.byteCount() + inlineBytes)
@@ -120,6 +122,11 @@ public final class Decision {
         inlineBytes += block.size();
         inlineChecksumSum += location.getChecksum();
         return location;
+    }
+
+    /** Returns the database to which all inline blocks belong. */
+    public String getInlineDatabase() {
+        return inlineDatabase;
     }
 
     public List<ByteString> getInlineBlocks() {

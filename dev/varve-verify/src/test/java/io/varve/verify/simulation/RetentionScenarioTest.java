@@ -192,6 +192,31 @@ final class RetentionScenarioTest extends ScenarioTestBase {
                 .isEqualTo(5);
     }
 
+    @Test
+    void deferredErasureWaitsForItsPack() {
+        Request.Builder policy = Request.newBuilder().setRequestId(generateId().toString());
+        policy.setLogPosition(0).getSetPolicyBuilder().getSettingsBuilder().setRetentionMs(2000);
+        await(sendRequest(policy));
+        await(newCommit(database, "secret")
+                .addBlock(TABLE, encodeText("a"))
+                .addBlock(TABLE, encodeText("b"))
+                .addBlock(TABLE, encodeText("c"))
+                .commitAsync());
+        await(database.newCommit().removeBlock(TABLE, 1).commitAsync());
+        runSeconds(30);
+        Erasure erasure = await(database.getErasureAsync());
+        assertThat(listKeys("pack/")).anyMatch(key -> containsText(key, "secret"));
+        assertThat(await(erasure.isCompleteAsync())).isFalse();
+
+        for (int pollCount = 0; !await(erasure.expediteAndCheckAsync()); pollCount++) {
+            assertThat(pollCount).isLessThan(600);
+            environment.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(listKeys("")).noneMatch(key -> containsText(key, "secret"));
+        assertThat(readTable()).containsExactly("a", "b", "c");
+    }
+
     private void awaitErasure(Erasure erasure) {
         for (int second = 0; !await(erasure.isCompleteAsync()); second++) {
             assertThat(second).isLessThan(60);
