@@ -52,7 +52,7 @@ public final class BlockRegistry {
         }
         for (TableChange change : Requests.getChanges(request)) {
             for (NewBlock block : change.getAddedBlocksList()) {
-locations.add(decision.addInlineBlock(request.getDatabase(), block));
+                locations.add(decision.addInlineBlock(request.getDatabase(), block));
             }
         }
         return locations.iterator();

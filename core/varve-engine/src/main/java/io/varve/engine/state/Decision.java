@@ -108,9 +108,9 @@ public final class Decision {
     }
 
     /** Adds a block to this decision's segment, and returns the location that it will have in its pack. */
-public BlockLocation addInlineBlock(String database, NewBlock added) {
-inlineDatabase = database;
-ByteString block = added.getData();
+    public BlockLocation addInlineBlock(String database, NewBlock added) {
+        inlineDatabase = database;
+        ByteString block = added.getData();
         BlockLocation location = BlockLocation.newBuilder()
                 .setObject(openPack.name())
                 .setOffset(openPack.byteCount() + inlineBytes)

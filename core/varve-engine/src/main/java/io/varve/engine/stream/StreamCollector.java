@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -59,6 +60,7 @@ final class StreamCollector {
     private final StoreClient store;
     private final Roots roots;
     private final LongFunction<StreamReader> readers;
+    private final LongPredicate isOwnOpenStream;
     private final Duration interval;
     private final List<String> logStores;
     private final int maxListedSlotCount;
@@ -73,7 +75,13 @@ final class StreamCollector {
     private long idleRoundCount;
     private boolean isRunning;
 
-    StreamCollector(StoreClient store, Roots roots, LongFunction<StreamReader> readers, StreamOptions options) {
+    StreamCollector(
+            StoreClient store,
+            Roots roots,
+            LongFunction<StreamReader> readers,
+            LongPredicate isOwnOpenStream,
+            StreamOptions options) {
+        this.isOwnOpenStream = isOwnOpenStream;
         this.store = store;
         this.roots = roots;
         this.readers = readers;
@@ -240,7 +248,8 @@ final class StreamCollector {
 
     private CompletableFuture<Void> collectStream(
             SlotListing listing, StreamRecord record, Supplier<CompletableFuture<Set<Long>>> namedStreams) {
-        if (!record.hasEnded() && !isInactive(listing, record)) {
+        // The next takeover uses the open stream of this process, whose writer trims it.
+        if (!record.hasEnded() && (isOwnOpenStream.test(record.streamId()) || !isInactive(listing, record))) {
             return CompletableFuture.completedFuture(null);
         }
         if (record.trimSlot() == record.endSlot()) {
