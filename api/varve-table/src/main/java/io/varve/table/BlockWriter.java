@@ -2,7 +2,6 @@ package io.varve.table;
 
 import io.varve.protocol.runtime.WorkMeter;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -40,36 +39,12 @@ final class BlockWriter implements AutoCloseable {
             start += builder.appendRows(rows, start, isImmutable);
             if (start < rows.getRowCount()) {
                 endBlock();
-                drainBlocks(MAX_PENDING_BLOCKS);
             }
         }
     }
 
-    void writeRowsExcept(VectorSchemaRoot rows, BitSet omittedRows) {
-        if (omittedRows.isEmpty()) {
-            writeRows(rows, /* isImmutable= */ false);
-            return;
-        }
-        int rowCount =
-                rows.getRowCount() - omittedRows.get(0, rows.getRowCount()).cardinality();
-        try (VectorSchemaRoot remaining = ArrowRows.createRows(
-                schema.columns(),
-                rowCount,
-                allocator,
-                (target, index) -> new VectorAppender(
-                                rows.getVector(index),
-                                target,
-                                schema.columns().get(index).type(),
-                                ArrowRows.NO_DICTIONARIES)
-                        .appendAllExcept(omittedRows))) {
-            writeRows(remaining, /* isImmutable= */ false);
-        }
-    }
-
     void flushBlocks() {
-        if (!builder.isEmpty()) {
-            endBlock();
-        }
+        endBlock();
         drainBlocks(0);
     }
 
@@ -95,7 +70,11 @@ final class BlockWriter implements AutoCloseable {
         }
     }
 
-    private void endBlock() {
+    /** Makes the next row start a new block. */
+    void endBlock() {
+        if (builder.isEmpty()) {
+            return;
+        }
         BlockBuilder block = builder;
         builder = new BlockBuilder(storedColumns, allocator);
         Supplier<EncodedBlock> encoder = () -> {
@@ -107,6 +86,7 @@ final class BlockWriter implements AutoCloseable {
                 WorkMeter.isMetered()
                         ? CompletableFuture.completedFuture(encoder.get())
                         : CompletableFuture.supplyAsync(encoder));
+        drainBlocks(MAX_PENDING_BLOCKS);
     }
 
     private void drainBlocks(long maxPendingCount) {

@@ -12,7 +12,7 @@ public record CompactionStep(int removedBlockCount, int addedBlockCount, boolean
     private static final int MAX_BLOCK_COUNT = 2000;
     private static final long MAX_UNCOMPRESSED_BYTES = 32 << 20;
 
-    /** Merges the first small blocks of {@code table}. It throws what {@link Table#compactBlocks} does. */
+    /** Rewrites the first blocks that a compaction of {@code table} selects. It throws what {@link Table#compactBlocks} does. */
     public static CompactionStep runStep(Database database, String table, WriteOptions options) {
         try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
             transaction.compactTables(List.of(table));
@@ -21,8 +21,9 @@ public record CompactionStep(int removedBlockCount, int addedBlockCount, boolean
             return new CompactionStep(
                     result.removedBlockCount(),
                     result.addedBlockCount(),
-                    result.addedBlockCount() < result.removedBlockCount()
-                            && transaction.getRewriter().hasRemainingBlocks());
+                    transaction.getRewriter().hasUnsortedBlocks()
+                            || (result.addedBlockCount() < result.removedBlockCount()
+                                    && transaction.getRewriter().hasRemainingBlocks()));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import io.varve.protocol.runtime.WorkMeter;
+import io.varve.table.CompactionPlan.Group;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -12,27 +13,35 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the rows of blocks into new blocks, in order. A new block starts wherever the {@link CopyLayout} changes. */
+/**
+ * Copies the rows of blocks into new blocks, in order or sorted. A new block starts wherever the {@link Group} or the {@link
+ * CopyLayout} changes.
+ */
 final class RowCopier implements AutoCloseable {
     private final TableSnapshot base;
-    private final boolean addsAllColumns;
     private final Consumer<EncodedBlock> consumer;
     private final BufferAllocator allocator = MeteredAllocator.createAllocator(Long.MAX_VALUE);
     private final Queue<EncodedBlock> encodedBlocks = new ArrayDeque<>();
+    private Group group = new Group(List.of(), false, List.of());
     private @Nullable BlockWriter writer;
     private @Nullable TableSchema writerSchema;
+    private @Nullable RowSorter sorter;
 
-    /** {@code addsAllColumns} overrides the layouts. {@code consumer} may wait for requests. */
-    RowCopier(TableSnapshot base, boolean addsAllColumns, Consumer<EncodedBlock> consumer) {
+    /** {@code consumer} may wait for requests. */
+    RowCopier(TableSnapshot base, Consumer<EncodedBlock> consumer) {
         this.base = base;
-        this.addsAllColumns = addsAllColumns;
         this.consumer = consumer;
     }
 
-    /** {@code check} sees all rows and columns of {@code block} first. */
-    void copyRowsExcept(RowBlock block, BitSet omittedRows, Consumer<VectorSchemaRoot> check) {
+    /** The blocks of one {@code blockGroup} must be consecutive. {@code check} sees all rows and columns of {@code block} first. */
+    @SuppressWarnings("ReferenceEquality") // A group may have thousands of blocks to compare.
+    void copyRowsExcept(RowBlock block, Group blockGroup, BitSet omittedRows, Consumer<VectorSchemaRoot> check) {
         block.awaitFetch();
         runComputation(() -> {
+            if (blockGroup != group) {
+                endBlock();
+                group = blockGroup;
+            }
             try (VectorSchemaRoot rows =
                     block.readStoredRows(block.getTableSchema().columns(), allocator)) {
                 check.accept(rows);
@@ -42,13 +51,14 @@ final class RowCopier implements AutoCloseable {
     }
 
     void flushBlocks() {
-        if (writer != null) {
-            runComputation(writer::flushBlocks);
-        }
+        runComputation(this::closeWriter);
     }
 
     @Override
     public void close() {
+        if (sorter != null) {
+            sorter.close();
+        }
         if (writer != null) {
             writer.close();
         }
@@ -65,7 +75,7 @@ final class RowCopier implements AutoCloseable {
 
     /** Returns the indexes of the columns that the copy of {@code rows} has. */
     private List<Integer> selectColumns(VectorSchemaRoot rows, int blockBytes) {
-        return addsAllColumns
+        return group.addsAllColumns()
                 ? CopyLayout.listAllIndexes(base.getSchema())
                 : CopyLayout.ofBlock(
                                 base.getSchema(),
@@ -80,7 +90,7 @@ final class RowCopier implements AutoCloseable {
         TableSchema schema = columnIndexes.size() == columns.size()
                 ? base.getSchema()
                 : new TableSchema(columnIndexes.stream().map(columns::get).toList());
-        BlockWriter target = getWriter(schema);
+        Consumer<VectorSchemaRoot> target = getTarget(schema);
         List<Field> fields = rows.getSchema().getFields();
         // The view shares the vectors of rows, and so is not closed.
         VectorSchemaRoot view = new VectorSchemaRoot(
@@ -91,28 +101,76 @@ final class RowCopier implements AutoCloseable {
                 view,
                 schema,
                 allocator,
-                (slice, start) -> target.writeRowsExcept(slice, omittedRows.get(start, start + slice.getRowCount())));
+                (slice, start) ->
+                        passRowsExcept(slice, schema, omittedRows.get(start, start + slice.getRowCount()), target));
     }
 
-    private BlockWriter getWriter(TableSchema schema) {
-        if (writer != null && !schema.equals(writerSchema)) {
-            try (BlockWriter previous = writer) {
-                writer = null;
-                previous.flushBlocks();
-            }
+    private void passRowsExcept(
+            VectorSchemaRoot rows, TableSchema schema, BitSet omittedRows, Consumer<VectorSchemaRoot> target) {
+        if (omittedRows.isEmpty()) {
+            target.accept(rows);
+            return;
+        }
+        try (VectorSchemaRoot remaining = ArrowRows.createRows(
+                schema.columns(),
+                rows.getRowCount() - omittedRows.cardinality(),
+                allocator,
+                (vector, index) -> new VectorAppender(
+                                rows.getVector(index),
+                                vector,
+                                schema.columns().get(index).type(),
+                                ArrowRows.NO_DICTIONARIES)
+                        .appendAllExcept(omittedRows))) {
+            target.accept(remaining);
+        }
+    }
+
+    private Consumer<VectorSchemaRoot> getTarget(TableSchema schema) {
+        if (!schema.equals(writerSchema)) {
+            closeWriter();
         }
         if (writer == null) {
             writer = new BlockWriter(schema, base.mapToStoredColumns(schema), this::addBlock);
             writerSchema = schema;
         }
-        return writer;
+        BlockWriter blockWriter = writer;
+        Consumer<VectorSchemaRoot> target = rows -> blockWriter.writeRows(rows, /* isImmutable= */ false);
+        if (sorter == null && !group.orderColumns().isEmpty()) {
+            sorter = new RowSorter(schema, group.orderColumns(), RowSorter.getDefaultRunBytes(), target);
+        }
+        return sorter == null ? target : sorter::addRows;
+    }
+
+    private void endBlock() {
+        if (sorter != null) {
+            try (RowSorter previous = sorter) {
+                sorter = null;
+                previous.flushRows();
+            }
+        }
+        if (writer != null) {
+            writer.endBlock();
+        }
+    }
+
+    private void closeWriter() {
+        endBlock();
+        if (writer != null) {
+            try (BlockWriter previous = writer) {
+                writer = null;
+                previous.flushBlocks();
+            }
+        }
     }
 
     private void addBlock(EncodedBlock block) {
-        if (WorkMeter.isMetered()) {
-            // The client would compress it on its own threads.
-            block.compressAhead();
+        if (!WorkMeter.isMetered()) {
+            // The end of a sort yields all blocks of a table.
+            consumer.accept(block);
+            return;
         }
+        // The client would compress it on its own threads. A metered computation must not wait for the consumer.
+        block.compressAhead();
         encodedBlocks.add(block);
     }
 }

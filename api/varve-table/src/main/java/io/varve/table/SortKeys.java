@@ -1,7 +1,9 @@
 package io.varve.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -26,6 +28,59 @@ final class SortKeys {
     private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
 
     private SortKeys() {}
+
+    /** Returns whether blocks have bounds for a column of {@code type} that follow the order of its values. */
+    static boolean hasKeys(ColumnType type) {
+        return !type.allowsTextBlocks() && !type.equals(ColumnType.BOOLEAN) && !type.equals(ColumnType.BLOB);
+    }
+
+    /**
+     * Returns a function from the index of a row of {@code arrays}, whose types {@link #hasKeys}, to a key that sorts like the
+     * row with nulls last. Unlike the keys of bounds, it is not truncated.
+     */
+    static IntFunction<byte[]> createRowEncoder(List<ArrowArray> arrays) {
+        List<IntFunction<byte[]>> encoders =
+                arrays.stream().map(SortKeys::createExactEncoder).toList();
+        byte[] nullKey = {1};
+        return row -> {
+            byte[] key = {};
+            for (int index = 0; index < encoders.size(); index++) {
+                byte[] part = arrays.get(index).isNull(row)
+                        ? nullKey
+                        : encoders.get(index).apply(row);
+                key = index == 0 ? part : Bytes.concat(key, part);
+            }
+            return key;
+        };
+    }
+
+    /** Each key starts with a zero, and none is a prefix of another. */
+    private static IntFunction<byte[]> createExactEncoder(ArrowArray array) {
+        ByteBuffer data = array.getValues();
+        if (array.isVariableWidth()) {
+            return row -> {
+                int start = array.getOffset(row);
+                byte[] key = new byte[array.getOffset(row + 1) - start + 2];
+                for (int index = 1; index < key.length - 1; index++) {
+                    // UTF-8 has no byte 0xff, so this frees the zero to end the string.
+                    key[index] = (byte) (data.get(start + index - 1) + 1);
+                }
+                return key;
+            };
+        }
+        if (array.getType() instanceof ArrowType.Decimal) {
+            return row -> ByteBuffer.allocate(17)
+                    .putLong(1, data.getLong(16 * row + 8) ^ Long.MIN_VALUE)
+                    .putLong(9, data.getLong(16 * row))
+                    .array();
+        }
+        IntToLongFunction reader = Types.getMinorTypeForArrowType(array.getType()) == Types.MinorType.UINT8
+                ? row -> data.getLong(8 * row) ^ Long.MIN_VALUE
+                : requireNonNull(createKeyReader(array));
+        return row -> ByteBuffer.allocate(9)
+                .putLong(1, reader.applyAsLong(row) ^ Long.MIN_VALUE)
+                .array();
+    }
 
     /** Returns the least and the greatest key of the non-null values, or no keys if the type has none. */
     static List<byte[]> computeBounds(ArrowArray array) {

@@ -28,9 +28,14 @@ import org.apache.arrow.vector.types.pojo.Schema;
  * @param storedColumns by column name, oldest first. The last has the column's type
  * @param droppedNames the stored names of dropped columns, which blocks may still have
  * @param renameCount keeps renames from restoring earlier metadata, which a commit in transit may expect
+ * @param sortKeyNames the first stored name of each column of the sort key
  */
 record StoredSchema(
-        TableSchema schema, Map<String, List<Column>> storedColumns, List<String> droppedNames, long renameCount) {
+        TableSchema schema,
+        Map<String, List<Column>> storedColumns,
+        List<String> droppedNames,
+        long renameCount,
+        List<String> sortKeyNames) {
     private static final ByteString PLAIN_PREFIX = ByteString.copyFromUtf8("varve.table.v1\n");
 
     /** Makes a reader that ignores stored names refuse the table. */
@@ -40,10 +45,15 @@ record StoredSchema(
     private static final String STORED_TYPE_KEY = "varve.stored_type.";
     private static final String DROPPED_NAME_KEY = "varve.dropped_name.";
     private static final String RENAME_COUNT_KEY = "varve.rename_count";
+    private static final String SORT_COLUMN_KEY = "varve.sort_key.";
 
     static StoredSchema ofNewTable(TableSchema schema) {
         return new StoredSchema(
-                schema, schema.columns().stream().collect(Collectors.toMap(Column::name, List::of)), List.of(), 0);
+                schema,
+                schema.columns().stream().collect(Collectors.toMap(Column::name, List::of)),
+                List.of(),
+                0,
+                List.of());
     }
 
     static boolean isTypedTable(ByteString metadata) {
@@ -85,7 +95,8 @@ record StoredSchema(
                 new TableSchema(columns),
                 storedColumns,
                 readList(arrowSchema.getCustomMetadata(), DROPPED_NAME_KEY),
-                Long.parseLong(arrowSchema.getCustomMetadata().getOrDefault(RENAME_COUNT_KEY, "0")));
+                Long.parseLong(arrowSchema.getCustomMetadata().getOrDefault(RENAME_COUNT_KEY, "0")),
+                readList(arrowSchema.getCustomMetadata(), SORT_COLUMN_KEY));
         List<String> names = result.listStoredNames();
         checkArgument(Set.copyOf(names).size() == names.size(), "the stored names %s are not distinct", names);
         return result;
@@ -138,13 +149,50 @@ record StoredSchema(
         if (renameCount != 0) {
             metadata.put(RENAME_COUNT_KEY, Long.toString(renameCount));
         }
-        ByteString prefix = withRenameCount(0).hasOriginalColumns() ? PLAIN_PREFIX : MAPPED_PREFIX;
+        for (int index = 0; index < sortKeyNames.size(); index++) {
+            metadata.put(SORT_COLUMN_KEY + index, sortKeyNames.get(index));
+        }
+        ByteString prefix = droppedNames.isEmpty() && storedColumns.equals(ofNewTable(schema).storedColumns)
+                ? PLAIN_PREFIX
+                : MAPPED_PREFIX;
         return Bytes.concat(prefix.toByteArray(), new Schema(fields, metadata).serializeAsMessage());
     }
 
-    /** Returns whether no column was ever renamed, widened or dropped. */
-    boolean hasOriginalColumns() {
-        return equals(ofNewTable(schema));
+    /** Returns the columns of the sort key, up to the first that was dropped or widened to a type without bounds. */
+    List<Column> getSortKey() {
+        return sortKeyNames.stream()
+                .map(name -> schema.columns().stream()
+                        .filter(column ->
+                                getStoredColumns(column.name()).get(0).name().equals(name))
+                        .filter(column -> SortKeys.hasKeys(column.type()))
+                        .findFirst())
+                .takeWhile(Optional::isPresent)
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Returns the columns with {@code names}, or throws {@link TableException} if rows cannot be sorted by them. */
+    List<Column> resolveSortKey(List<String> names) {
+        List<Column> columns = names.stream().map(schema::getColumn).distinct().toList();
+        for (Column column : columns) {
+            if (!SortKeys.hasKeys(column.type())) {
+                throw new TableException(
+                        "Cannot sort by column '%s': blocks have no bounds for its type %s; expected a number, a date, a timestamp or VARCHAR"
+                                .formatted(column.name(), column.type()));
+            }
+        }
+        return columns;
+    }
+
+    StoredSchema withSortKey(List<String> names) {
+        return new StoredSchema(
+                schema,
+                storedColumns,
+                droppedNames,
+                renameCount,
+                resolveSortKey(names).stream()
+                        .map(column -> getStoredColumns(column.name()).get(0).name())
+                        .toList());
     }
 
     /** Returns {@code column} with the case that its name has in the table. */
@@ -250,11 +298,11 @@ record StoredSchema(
             columns.add(new Column(name, column.type()));
             renamed.put(name, stored);
         }
-        return new StoredSchema(new TableSchema(columns), renamed, droppedNames, renameCount);
+        return new StoredSchema(new TableSchema(columns), renamed, droppedNames, renameCount, sortKeyNames);
     }
 
     private StoredSchema withRenameCount(long count) {
-        return new StoredSchema(schema, storedColumns, droppedNames, count);
+        return new StoredSchema(schema, storedColumns, droppedNames, count, sortKeyNames);
     }
 
     private StoredSchema replaceColumn(Column column, Column replacement, List<Column> stored) {
@@ -273,7 +321,8 @@ record StoredSchema(
                                 column ->
                                         column.name().equals(changedName) ? stored : getStoredColumns(column.name()))),
                 dropped,
-                renameCount);
+                renameCount,
+                sortKeyNames);
     }
 
     /** Uses the column's name unless a block may already have it. */

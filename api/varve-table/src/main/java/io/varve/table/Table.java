@@ -1,5 +1,7 @@
 package io.varve.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +90,17 @@ public final class Table {
     }
 
     /**
+     * Makes later compactions sort rows by {@code columns}, so that queries can skip blocks by the first. An empty list removes
+     * the sort key. It rewrites no block.
+     */
+    public CommitResult setSortKey(List<String> columns, WriteOptions options) {
+        return changeSchema(
+                Stream.concat(Stream.of("set-sort-key", name), columns.stream()).toList(),
+                options,
+                schema -> schema.withSortKey(columns));
+    }
+
+    /**
      * Appends {@code rows}, which have any of the table's columns, as one version, and creates the table if it is absent. Up to
      * one block of rows takes one call to the cluster. Keep this object between appends, because it remembers the schema. An
      * interrupt does not end the wait for the outcome.
@@ -149,9 +163,24 @@ public final class Table {
         }
     }
 
-    /** Merges up to {@link #MAX_MERGED_BLOCKS} small blocks in one new version, while appends continue. */
+    /**
+     * Rewrites up to {@link #MAX_MERGED_BLOCKS} blocks in one new version, while appends continue: small ones, and those that
+     * overlap in the {@linkplain #setSortKey sort key}.
+     */
     public RewriteResult compactBlocks(WriteOptions options) {
         return compactTables(database, List.of(name), options);
+    }
+
+    /**
+     * Rewrites all rows in the ascending order of {@code columns}, with nulls last, in one new version. Appends continue. A table
+     * that does not fit in memory needs its uncompressed size in the temporary directory.
+     */
+    public RewriteResult sortRows(List<String> columns, WriteOptions options) {
+        checkArgument(!columns.isEmpty(), "columns is empty; expected at least one column to sort by");
+        try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
+            transaction.sortTable(name, columns);
+            return transaction.commit(options);
+        }
     }
 
     /** Like {@link #compactBlocks}, for several {@code tables} in one version. The limit applies to their total. */

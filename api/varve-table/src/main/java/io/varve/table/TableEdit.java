@@ -32,6 +32,7 @@ final class TableEdit {
     private @Nullable UpsertKeys keys;
     private boolean isCompacted;
     private boolean removesDroppedColumns;
+    private List<String> orderColumns = List.of();
 
     private @Nullable TableSnapshot base;
     private @Nullable RowBounds newRowBounds;
@@ -86,6 +87,17 @@ final class TableEdit {
     void addCompaction(boolean removesDroppedColumns) {
         isCompacted = true;
         this.removesDroppedColumns = removesDroppedColumns;
+    }
+
+    /** Rewrites all blocks, in the order of {@code columns}. */
+    void addSort(List<String> columns) {
+        isCompacted = true;
+        orderColumns = List.copyOf(columns);
+    }
+
+    /** Returns no columns unless the edit is a sort. */
+    List<String> getOrderColumns() {
+        return orderColumns;
     }
 
     void addFilter(RowFilter filter) {

@@ -8,6 +8,7 @@ import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.WorkMeter;
+import io.varve.table.CompactionPlan.Group;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,7 +31,7 @@ final class TableRewriter {
 
     /** Above this size of the candidate blocks, an upsert first fetches their key columns alone. */
     private static final long MAX_SPECULATIVE_BYTES = 8 << 20;
-    /** For one table and attempt. Each segment ends with a block that is not full. */
+    /** For one table and attempt. Each segment costs a savepoint. */
     private static final int MAX_SEGMENT_COUNT = 16;
 
     /** The work on one table so far. */
@@ -57,6 +58,7 @@ final class TableRewriter {
     /** Consecutive blocks of one table, whose copies have no rows of other blocks. */
     private static final class Segment {
         final TableEdit edit;
+        final List<Group> groups;
         final List<BlockInfo> sources;
         /** The rows that an upsert replaces, by block id, as far as they are known. */
         final Map<Long, BitSet> keyMatches;
@@ -66,9 +68,10 @@ final class TableRewriter {
         /** A failed scan loses the rows that it has not encoded yet. */
         boolean isComplete;
 
-        Segment(TableEdit edit, List<BlockInfo> sources, Map<Long, BitSet> keyMatches) {
+        Segment(TableEdit edit, List<Group> groups, Map<Long, BitSet> keyMatches) {
             this.edit = edit;
-            this.sources = sources;
+            this.groups = groups;
+            sources = groups.stream().flatMap(group -> group.blocks().stream()).toList();
             this.keyMatches = keyMatches;
         }
     }
@@ -76,7 +79,7 @@ final class TableRewriter {
     private final Database database;
     private final PendingBlocks blocks;
     private final Map<TableEdit, RowSelector> selectors = new HashMap<>();
-    private final Map<TableEdit, MergePlan> mergePlans = new HashMap<>();
+    private final Map<TableEdit, CompactionPlan> plans = new HashMap<>();
 
     private final Map<TableEdit, Progress> progressByEdit = new HashMap<>();
     /** In the order of their copies. */
@@ -102,6 +105,14 @@ final class TableRewriter {
         return hasRemainingBlocks;
     }
 
+    /** Returns whether a compaction sorted rows into full blocks, which may now overlap others of their level. */
+    boolean hasUnsortedBlocks() {
+        return plans.values().stream()
+                .flatMap(plan -> plan.groups().stream())
+                .anyMatch(group ->
+                        !group.orderColumns().isEmpty() && group.countBytes() >= BlockBuilder.TARGET_BYTES / 2);
+    }
+
     long getDeletedRowCount() {
         return progressByEdit.values().stream()
                 .mapToLong(Progress::countDeletedRows)
@@ -123,9 +134,10 @@ final class TableRewriter {
             if (base != null && edit.isCompacted()) {
                 int maxCount =
                         mergedTableCount < Limits.MAX_TABLES_PER_COMMIT ? maxMergedBlockCount - mergedBlockCount : 0;
-                List<BlockInfo> merged = edit.removesDroppedColumns()
-                        ? DroppedColumns.selectBlocks(base, maxCount)
-                        : selectSmallBlocks(edit, base, maxCount);
+                CompactionPlan plan = planCompaction(edit, base, maxCount);
+                plans.put(edit, plan);
+                hasRemainingBlocks |= plan.hasRemainingBlocks();
+                List<BlockInfo> merged = plan.listBlocks();
                 mergedBlockCount += merged.size();
                 mergedTableCount += merged.isEmpty() ? 0 : 1;
                 candidates.put(edit, merged);
@@ -238,33 +250,33 @@ final class TableRewriter {
             }
             progress.seenBlockIds.add(block.getId());
         }
-        return splitBeforeSmallBlocks(needed).stream()
+        CompactionPlan plan = plans.get(edit);
+        List<Group> groups = plan == null ? CompactionPlan.ofBlocks(needed).groups() : plan.retainBlocks(needed);
+        return splitBeforeSmallBlocks(groups).stream()
                 .map(sources -> new Segment(edit, sources, keyMatches))
                 .toList();
     }
 
     /** A compaction removes only small blocks, so the copies of the large ones before them stay valid. */
-    private static List<List<BlockInfo>> splitBeforeSmallBlocks(List<BlockInfo> sources) {
+    private static List<List<Group>> splitBeforeSmallBlocks(List<Group> groups) {
         long minBytes = Math.max(
                 2L * BlockBuilder.TARGET_BYTES,
-                sources.stream().mapToLong(BlockInfo::getUncompressedSize).sum() / MAX_SEGMENT_COUNT);
-        List<List<BlockInfo>> parts = new ArrayList<>();
+                groups.stream().mapToLong(Group::countBytes).sum() / MAX_SEGMENT_COUNT);
+        List<List<Group>> parts = new ArrayList<>();
         int start = 0;
         long byteCount = 0;
-        for (int index = 0; index < sources.size(); index++) {
-            if (byteCount >= minBytes && isSmall(sources.get(index)) && !isSmall(sources.get(index - 1))) {
-                parts.add(sources.subList(start, index));
+        for (int index = 0; index < groups.size(); index++) {
+            if (byteCount >= minBytes
+                    && groups.get(index).isSmall()
+                    && !groups.get(index - 1).isSmall()) {
+                parts.add(groups.subList(start, index));
                 start = index;
                 byteCount = 0;
             }
-            byteCount += sources.get(index).getUncompressedSize();
+            byteCount += groups.get(index).countBytes();
         }
-        parts.add(sources.subList(start, sources.size()));
+        parts.add(groups.subList(start, groups.size()));
         return parts;
-    }
-
-    private static boolean isSmall(BlockInfo block) {
-        return block.getUncompressedSize() < BlockBuilder.TARGET_BYTES / 2;
     }
 
     private void rewriteSegment(Segment segment) {
@@ -279,9 +291,9 @@ final class TableRewriter {
         long storedBytes =
                 2 * segment.sources.stream().mapToLong(BlockInfo::getStoredSize).sum();
         WorkMeter.reserveBytes(storedBytes);
-        MergePlan plan = mergePlans.get(edit);
-        try (RowCopier copier = new RowCopier(
-                base, plan != null && plan.addsAllColumns(), block -> blocks.addCopy(base.getName(), block))) {
+        Map<Long, Group> groupsByBlockId = new HashMap<>();
+        segment.groups.forEach(group -> group.blocks().forEach(block -> groupsByBlockId.put(block.getId(), group)));
+        try (RowCopier copier = new RowCopier(base, block -> blocks.addCopy(base.getName(), block))) {
             for (RowBlock block : base.readBlocks(segment.sources)) {
                 BitSet deleted = selector == null ? edit.matchFilters(block) : selector.selectRows(block);
                 BitSet replaced = keys == null
@@ -295,11 +307,15 @@ final class TableRewriter {
                 }
                 progress.removedBlocks.put(block.getInfo().getId(), deleted.cardinality());
                 segment.copiedBlockIds.add(block.getInfo().getId());
-                copier.copyRowsExcept(block, deleted, rows -> {
-                    if (keys != null) {
-                        keys.checkOmittedColumns(rows, replaced);
-                    }
-                });
+                copier.copyRowsExcept(
+                        block,
+                        requireNonNull(groupsByBlockId.get(block.getInfo().getId())),
+                        deleted,
+                        rows -> {
+                            if (keys != null) {
+                                keys.checkOmittedColumns(rows, replaced);
+                            }
+                        });
             }
             copier.flushBlocks();
             segment.isComplete = true;
@@ -324,22 +340,13 @@ final class TableRewriter {
         return matches;
     }
 
-    private List<BlockInfo> selectSmallBlocks(TableEdit edit, TableSnapshot base, int maxCount) {
-        long uncompressedBytes = 0;
-        List<BlockInfo> blocks = new ArrayList<>();
-        for (BlockInfo block : base.listBlocks(List.of())) {
-            if (blocks.size() == maxCount || uncompressedBytes >= maxMergedBytes) {
-                hasRemainingBlocks = true;
-                break;
-            }
-            if (isSmall(block)) {
-                blocks.add(block);
-                uncompressedBytes += block.getUncompressedSize();
-            }
+    private CompactionPlan planCompaction(TableEdit edit, TableSnapshot base, int maxCount) {
+        if (edit.removesDroppedColumns()) {
+            return CompactionPlan.ofBlocks(DroppedColumns.selectBlocks(base, maxCount));
         }
-        MergePlan plan = MergePlan.ofBlocks(base, blocks);
-        hasRemainingBlocks |= plan.hasOtherGroup();
-        mergePlans.put(edit, plan);
-        return plan.blocks();
+        return edit.getOrderColumns().isEmpty()
+                ? CompactionPlan.planMerges(base, maxCount, maxMergedBytes)
+                : CompactionPlan.planSort(
+                        base, edit.getOrderColumns(), /* separatesSmallBlocks= */ plans.containsKey(edit));
     }
 }

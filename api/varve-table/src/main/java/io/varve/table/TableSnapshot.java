@@ -71,6 +71,11 @@ public final class TableSnapshot {
         return schema.schema();
     }
 
+    /** Returns the columns by which compaction sorts rows, which is empty if the table has no sort key. */
+    public List<Column> getSortKey() {
+        return schema.getSortKey();
+    }
+
     /** Lists the blocks, and reads none. */
     public Size computeSize() {
         long rowCount = 0;

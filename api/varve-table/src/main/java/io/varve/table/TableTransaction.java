@@ -134,6 +134,13 @@ public final class TableTransaction implements AutoCloseable {
         operations.add(() -> tables);
     }
 
+    /** Sorts all rows of {@code table}, which must have no other operation. */
+    void sortTable(String table, List<String> columns) {
+        getEdit(table).addSort(columns);
+        operations.add(() -> List.of("sort", table));
+        operations.add(() -> columns);
+    }
+
     /** Rewrites blocks of {@code table} that have a dropped column. It must have no other operation. */
     void removeDroppedColumns(String table) {
         getEdit(table).addCompaction(/* removesDroppedColumns= */ true);

@@ -26,8 +26,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "compact", description = "Merges the small blocks of typed tables while appends continue.")
+@Command(name = "compact", description = "Merges or sorts the blocks of typed tables while appends continue.")
 public final class CompactCommand extends CommitCommandBase {
+    /** Each pass narrows overlapping blocks at least fourfold. The limit ends the command while appends continue. */
+    private static final int MAX_SORT_PASS_COUNT = 16;
+
     @Parameters(index = "0", paramLabel = "DB", description = "The database.")
     private String databaseName = "";
 
@@ -48,6 +51,13 @@ public final class CompactCommand extends CommitCommandBase {
             description = "Rewrites every block that still has a dropped column, instead of the small blocks.")
     private boolean removesDroppedColumns;
 
+    @Option(
+            names = "--order-by",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "Rewrites all rows in the order of these columns, so that queries by the first skip blocks.")
+    private List<String> orderColumns = new ArrayList<>();
+
     // The tables of the current job, unless it is repeatable.
     private List<String> jobTables = List.of();
     private RewriteResult total = new RewriteResult(0, 0, 0, 0, false, false);
@@ -60,13 +70,12 @@ public final class CompactCommand extends CommitCommandBase {
     @Override
     protected Fields runMutation(Job job) {
         WriteOptions options = WriteOptions.DEFAULT.withMessage(getMessage("Compact"));
-        job.runOnce(Stream.concat(Stream.of("compact"), tables.stream()).toList(), () -> {
-            RewriteResult result = removesDroppedColumns
-                    ? DroppedColumns.removeValues(job.getDatabase(), jobTables.get(0), options)
-                    : Table.compactTables(
-                            job.getDatabase(),
-                            job.isRepeatable() ? job.getDatabase().readLatestVersion(this::selectTables) : jobTables,
-                            options);
+        List<String> arguments = orderColumns.isEmpty()
+                ? Stream.concat(Stream.of("compact"), tables.stream()).toList()
+                : Stream.concat(Stream.of("sort", tables.get(0)), orderColumns.stream())
+                        .toList();
+        job.runOnce(arguments, () -> {
+            RewriteResult result = rewriteBlocks(job, options);
             recordVersion(result.version());
             return result;
         });
@@ -74,12 +83,28 @@ public final class CompactCommand extends CommitCommandBase {
         return TableMutationCommand.describeRewrite(total);
     }
 
+    private RewriteResult rewriteBlocks(Job job, WriteOptions options) {
+        Database database = job.getDatabase();
+        if (!orderColumns.isEmpty()) {
+            return new Table(database, tables.get(0)).sortRows(orderColumns, options);
+        }
+        return removesDroppedColumns
+                ? DroppedColumns.removeValues(database, jobTables.get(0), options)
+                : Table.compactTables(
+                        database,
+                        job.isRepeatable() ? database.readLatestVersion(this::selectTables) : jobTables,
+                        options);
+    }
+
     /** A key or a request id names one version. Without one, each table is compacted by its own jobs. */
     @Override
     protected Fields runJobs(Database database) throws IOException {
         checkArgument(interval.toMillis() > 0, "--interval is %s ms; expected at least 1 ms", interval.toMillis());
+        checkArgument(
+                orderColumns.isEmpty() || (tables.size() == 1 && !isContinuous && !removesDroppedColumns),
+                "--order-by takes exactly one TABLE, and neither --continuous nor --dropped-columns");
         Job job = newJob(database);
-        if (job.isRepeatable()) {
+        if (job.isRepeatable() || !orderColumns.isEmpty()) {
             checkArgument(
                     !isContinuous && !removesDroppedColumns,
                     "%s can make many versions, so it takes no --idempotency-key or --request-id",
@@ -157,6 +182,11 @@ public final class CompactCommand extends CommitCommandBase {
     private void compactTable(Database database, String name) throws IOException {
         jobTables = List.of(name);
         RewriteResult result;
+        int remainingSortPassCount = !removesDroppedColumns
+                        && database.readLatestVersion(snapshot ->
+                                !TableSnapshot.open(snapshot, name).getSortKey().isEmpty())
+                ? MAX_SORT_PASS_COUNT
+                : 0;
         do {
             Job job = newJob(database);
             runJob(job);
@@ -167,8 +197,9 @@ public final class CompactCommand extends CommitCommandBase {
                                 .formatted(
                                         result.version(), result.removedBlockCount(), name, result.addedBlockCount()));
             }
-        } while (result.removedBlockCount() > Table.MAX_MERGED_BLOCKS / 2
-                && (removesDroppedColumns || result.addedBlockCount() < result.removedBlockCount()));
+        } while ((result.removedBlockCount() > Table.MAX_MERGED_BLOCKS / 2
+                        && (removesDroppedColumns || result.addedBlockCount() < result.removedBlockCount()))
+                || (result.addedBlockCount() > 1 && --remainingSortPassCount > 0));
     }
 
     /** The command reports the last such {@code version} if no block had to change. */

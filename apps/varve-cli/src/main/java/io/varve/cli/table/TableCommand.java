@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             TableRenameColumnCommand.class,
             TableWidenColumnCommand.class,
             TableDropColumnCommand.class,
+            TableSetSortKeyCommand.class,
             TableDropCommand.class
         })
 public final class TableCommand {}

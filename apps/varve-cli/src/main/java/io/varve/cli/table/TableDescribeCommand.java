@@ -4,6 +4,7 @@ import io.varve.cli.command.ReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.VarveClient;
+import io.varve.table.Column;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import java.io.IOException;
@@ -29,7 +30,10 @@ final class TableDescribeCommand extends ReadCommand {
                         .add("version", table.getVersion())
                         .add("row_count", size.rowCount())
                         .add("block_count", size.blockCount())
-                        .add("stored_bytes", size.storedBytes()),
+                        .add("stored_bytes", size.storedBytes())
+                        .add(
+                                "sort_key",
+                                table.getSortKey().stream().map(Column::name).toList()),
                 table.getSchema()));
     }
 
