@@ -58,7 +58,8 @@ class TableReader:
         return self._schema if columns is None else pa.schema(map(self._schema.field, columns))
 
     async def list_blocks(self) -> AsyncGenerator[BlockDescriptor, None]:
-        request = Request(database=self._database, list_blocks=ListBlocks(version=self._version, table=self._table))
+        listing = ListBlocks(version=self._version, table=self._table, accepts_deletion_vectors=True)
+        request = Request(database=self._database, list_blocks=listing)
         while True:
             page = (await self._runner.send_read(request)).block_page
             for block in page.blocks:
@@ -116,10 +117,11 @@ class TableReader:
 
 
 def _get_row_count(block: BlockDescriptor) -> int:
+    """Returns the number of rows that are not marked, which are those that read_rows returns."""
     if len(block.metadata) < 8 or not block.metadata.startswith(b"VTB1"):
         message = f"Block {block.id} has no row count; remove it with 'varve commit --remove {block.id}'"
         raise InvalidRequestError(Failure(code=INVALID_ARGUMENT, message=message))
-    return int.from_bytes(block.metadata[4:8])
+    return int.from_bytes(block.metadata[4:8]) - len(block.deletion_vector.rows)
 
 
 def _create_batch_without_columns(row_count: int) -> pa.RecordBatch:

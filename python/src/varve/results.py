@@ -39,3 +39,5 @@ class BlockInfo:
     uncompressed_size: int
     stored_size: int
     metadata: bytes
+    marked_rows: tuple[int, ...] = ()
+    """The indexes of the stored rows that an upsert has replaced. The content and the metadata still include them."""

@@ -73,7 +73,14 @@ class Snapshot:
 
     def list_blocks(self, table: str) -> AsyncResultIterator[BlockInfo]:
         return AsyncResultIterator(
-            BlockInfo(block.id, block.added_version, block.uncompressed_size, block.stored_size, block.metadata)
+            BlockInfo(
+                block.id,
+                block.added_version,
+                block.uncompressed_size,
+                block.stored_size,
+                block.metadata,
+                tuple(block.deletion_vector.rows),
+            )
             async for block in self._open_table(table).list_blocks()
         )
 

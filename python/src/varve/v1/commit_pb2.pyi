@@ -62,7 +62,7 @@ class TablesUnchanged(_message.Message):
     def __init__(self, since_version: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class TableChange(_message.Message):
-    __slots__ = ("table", "added_blocks", "removed_block_ids", "metadata", "expected_metadata", "truncate", "drop", "metadata_required", "insertion", "no_insertion", "staged_block_count", "staged_digest", "staged_metadata_digest", "format_check")
+    __slots__ = ("table", "added_blocks", "removed_block_ids", "metadata", "expected_metadata", "truncate", "drop", "metadata_required", "insertion", "no_insertion", "staged_block_count", "staged_digest", "staged_metadata_digest", "format_check", "marks", "removed_vector_versions", "rows_unchanged")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     ADDED_BLOCKS_FIELD_NUMBER: _ClassVar[int]
     REMOVED_BLOCK_IDS_FIELD_NUMBER: _ClassVar[int]
@@ -77,6 +77,9 @@ class TableChange(_message.Message):
     STAGED_DIGEST_FIELD_NUMBER: _ClassVar[int]
     STAGED_METADATA_DIGEST_FIELD_NUMBER: _ClassVar[int]
     FORMAT_CHECK_FIELD_NUMBER: _ClassVar[int]
+    MARKS_FIELD_NUMBER: _ClassVar[int]
+    REMOVED_VECTOR_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    ROWS_UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     table: str
     added_blocks: _containers.RepeatedCompositeFieldContainer[NewBlock]
     removed_block_ids: _containers.RepeatedScalarFieldContainer[int]
@@ -91,7 +94,20 @@ class TableChange(_message.Message):
     staged_digest: bytes
     staged_metadata_digest: int
     format_check: FormatCheck
-    def __init__(self, table: _Optional[str] = ..., added_blocks: _Optional[_Iterable[_Union[NewBlock, _Mapping]]] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., metadata: _Optional[bytes] = ..., expected_metadata: _Optional[bytes] = ..., truncate: bool = ..., drop: bool = ..., metadata_required: bool = ..., insertion: _Optional[_Union[_insertion_pb2.Insertion, _Mapping]] = ..., no_insertion: _Optional[_Union[_insertion_pb2.NoInsertion, _Mapping]] = ..., staged_block_count: _Optional[int] = ..., staged_digest: _Optional[bytes] = ..., staged_metadata_digest: _Optional[int] = ..., format_check: _Optional[_Union[FormatCheck, _Mapping]] = ...) -> None: ...
+    marks: _containers.RepeatedCompositeFieldContainer[RowMarks]
+    removed_vector_versions: _containers.RepeatedScalarFieldContainer[int]
+    rows_unchanged: bool
+    def __init__(self, table: _Optional[str] = ..., added_blocks: _Optional[_Iterable[_Union[NewBlock, _Mapping]]] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., metadata: _Optional[bytes] = ..., expected_metadata: _Optional[bytes] = ..., truncate: bool = ..., drop: bool = ..., metadata_required: bool = ..., insertion: _Optional[_Union[_insertion_pb2.Insertion, _Mapping]] = ..., no_insertion: _Optional[_Union[_insertion_pb2.NoInsertion, _Mapping]] = ..., staged_block_count: _Optional[int] = ..., staged_digest: _Optional[bytes] = ..., staged_metadata_digest: _Optional[int] = ..., format_check: _Optional[_Union[FormatCheck, _Mapping]] = ..., marks: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ..., removed_vector_versions: _Optional[_Iterable[int]] = ..., rows_unchanged: bool = ...) -> None: ...
+
+class RowMarks(_message.Message):
+    __slots__ = ("block_id", "added_block_index", "rows")
+    BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
+    ADDED_BLOCK_INDEX_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    block_id: int
+    added_block_index: int
+    rows: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, block_id: _Optional[int] = ..., added_block_index: _Optional[int] = ..., rows: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class FormatCheck(_message.Message):
     __slots__ = ("column_hashes", "requires_new_table")

@@ -43,6 +43,8 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     BYTE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
     RATE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
     SCHEMA_CHANGED: _ClassVar[FailureCode]
+    BLOCK_HAS_MARKED_ROWS: _ClassVar[FailureCode]
+    ROW_NOT_FOUND: _ClassVar[FailureCode]
     TRANSACTION_NOT_FOUND: _ClassVar[FailureCode]
     TRANSACTION_CLOSED: _ClassVar[FailureCode]
     TRANSACTION_FENCED: _ClassVar[FailureCode]
@@ -98,6 +100,8 @@ OFFSET_CONFLICT: FailureCode
 BYTE_QUOTA_EXCEEDED: FailureCode
 RATE_QUOTA_EXCEEDED: FailureCode
 SCHEMA_CHANGED: FailureCode
+BLOCK_HAS_MARKED_ROWS: FailureCode
+ROW_NOT_FOUND: FailureCode
 TRANSACTION_NOT_FOUND: FailureCode
 TRANSACTION_CLOSED: FailureCode
 TRANSACTION_FENCED: FailureCode

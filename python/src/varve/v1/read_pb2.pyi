@@ -60,16 +60,18 @@ class TableDescriptor(_message.Message):
     def __init__(self, name: _Optional[str] = ..., metadata: _Optional[bytes] = ...) -> None: ...
 
 class ListBlocks(_message.Message):
-    __slots__ = ("version", "table", "after_block_id", "limit")
+    __slots__ = ("version", "table", "after_block_id", "limit", "accepts_deletion_vectors")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     AFTER_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_DELETION_VECTORS_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     after_block_id: int
     limit: int
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., after_block_id: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
+    accepts_deletion_vectors: bool
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., after_block_id: _Optional[int] = ..., limit: _Optional[int] = ..., accepts_deletion_vectors: bool = ...) -> None: ...
 
 class BlockPage(_message.Message):
     __slots__ = ("blocks", "has_more", "table", "table_generation")
@@ -84,7 +86,7 @@ class BlockPage(_message.Message):
     def __init__(self, blocks: _Optional[_Iterable[_Union[BlockDescriptor, _Mapping]]] = ..., has_more: bool = ..., table: _Optional[_Union[TableDescriptor, _Mapping]] = ..., table_generation: _Optional[bytes] = ...) -> None: ...
 
 class BlockDescriptor(_message.Message):
-    __slots__ = ("id", "added_version", "content_hash", "uncompressed_size", "stored_size", "metadata", "head")
+    __slots__ = ("id", "added_version", "content_hash", "uncompressed_size", "stored_size", "metadata", "head", "deletion_vector")
     ID_FIELD_NUMBER: _ClassVar[int]
     ADDED_VERSION_FIELD_NUMBER: _ClassVar[int]
     CONTENT_HASH_FIELD_NUMBER: _ClassVar[int]
@@ -92,6 +94,7 @@ class BlockDescriptor(_message.Message):
     STORED_SIZE_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
     HEAD_FIELD_NUMBER: _ClassVar[int]
+    DELETION_VECTOR_FIELD_NUMBER: _ClassVar[int]
     id: int
     added_version: int
     content_hash: bytes
@@ -99,23 +102,34 @@ class BlockDescriptor(_message.Message):
     stored_size: int
     metadata: bytes
     head: _commit_pb2.StoredRange
-    def __init__(self, id: _Optional[int] = ..., added_version: _Optional[int] = ..., content_hash: _Optional[bytes] = ..., uncompressed_size: _Optional[int] = ..., stored_size: _Optional[int] = ..., metadata: _Optional[bytes] = ..., head: _Optional[_Union[_commit_pb2.StoredRange, _Mapping]] = ...) -> None: ...
+    deletion_vector: DeletionVector
+    def __init__(self, id: _Optional[int] = ..., added_version: _Optional[int] = ..., content_hash: _Optional[bytes] = ..., uncompressed_size: _Optional[int] = ..., stored_size: _Optional[int] = ..., metadata: _Optional[bytes] = ..., head: _Optional[_Union[_commit_pb2.StoredRange, _Mapping]] = ..., deletion_vector: _Optional[_Union[DeletionVector, _Mapping]] = ...) -> None: ...
+
+class DeletionVector(_message.Message):
+    __slots__ = ("version", "rows")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    rows: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, version: _Optional[int] = ..., rows: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ReadBlock(_message.Message):
-    __slots__ = ("version", "table", "block_id", "max_stored_size", "accepts_sections", "ranges")
+    __slots__ = ("version", "table", "block_id", "max_stored_size", "accepts_sections", "ranges", "accepts_deletion_vectors")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     MAX_STORED_SIZE_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_SECTIONS_FIELD_NUMBER: _ClassVar[int]
     RANGES_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_DELETION_VECTORS_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     block_id: int
     max_stored_size: int
     accepts_sections: bool
     ranges: _containers.RepeatedCompositeFieldContainer[_commit_pb2.StoredRange]
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., block_id: _Optional[int] = ..., max_stored_size: _Optional[int] = ..., accepts_sections: bool = ..., ranges: _Optional[_Iterable[_Union[_commit_pb2.StoredRange, _Mapping]]] = ...) -> None: ...
+    accepts_deletion_vectors: bool
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., block_id: _Optional[int] = ..., max_stored_size: _Optional[int] = ..., accepts_sections: bool = ..., ranges: _Optional[_Iterable[_Union[_commit_pb2.StoredRange, _Mapping]]] = ..., accepts_deletion_vectors: bool = ...) -> None: ...
 
 class BlockContent(_message.Message):
     __slots__ = ("block", "data")
@@ -168,7 +182,7 @@ class Manifest(_message.Message):
     def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., message: _Optional[str] = ..., tables: _Optional[_Iterable[_Union[TableDelta, _Mapping]]] = ..., log_position: _Optional[int] = ..., restored_version: _Optional[int] = ..., max_commit_time_ms: _Optional[int] = ...) -> None: ...
 
 class TableDelta(_message.Message):
-    __slots__ = ("table", "first_block_id", "added_block_count", "removed_block_ids", "created", "truncated", "dropped", "metadata_changed", "inserted_block_count")
+    __slots__ = ("table", "first_block_id", "added_block_count", "removed_block_ids", "created", "truncated", "dropped", "metadata_changed", "inserted_block_count", "marked_block_ids", "marked_row_count", "rows_unchanged")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     FIRST_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     ADDED_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -178,6 +192,9 @@ class TableDelta(_message.Message):
     DROPPED_FIELD_NUMBER: _ClassVar[int]
     METADATA_CHANGED_FIELD_NUMBER: _ClassVar[int]
     INSERTED_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MARKED_BLOCK_IDS_FIELD_NUMBER: _ClassVar[int]
+    MARKED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ROWS_UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     table: str
     first_block_id: int
     added_block_count: int
@@ -187,7 +204,10 @@ class TableDelta(_message.Message):
     dropped: bool
     metadata_changed: bool
     inserted_block_count: int
-    def __init__(self, table: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., created: bool = ..., truncated: bool = ..., dropped: bool = ..., metadata_changed: bool = ..., inserted_block_count: _Optional[int] = ...) -> None: ...
+    marked_block_ids: _containers.RepeatedScalarFieldContainer[int]
+    marked_row_count: int
+    rows_unchanged: bool
+    def __init__(self, table: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., created: bool = ..., truncated: bool = ..., dropped: bool = ..., metadata_changed: bool = ..., inserted_block_count: _Optional[int] = ..., marked_block_ids: _Optional[_Iterable[int]] = ..., marked_row_count: _Optional[int] = ..., rows_unchanged: bool = ...) -> None: ...
 
 class ListDatabases(_message.Message):
     __slots__ = ("shard", "after_database", "limit", "with_usage", "only_auto_compacted", "prefix", "scope")

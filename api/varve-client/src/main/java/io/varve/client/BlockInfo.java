@@ -2,6 +2,7 @@ package io.varve.client;
 
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.StoredRange;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Optional;
 
@@ -38,6 +39,25 @@ public final class BlockInfo {
     /** Returns a copy of the block's metadata, which is empty if none was set. */
     public byte[] getMetadata() {
         return descriptor.getMetadata().toByteArray();
+    }
+
+    /**
+     * Returns a new set of the indexes of the stored rows that are marked in the version that listed the block. An upsert has replaced
+     * them, so they are no rows of the table, although the block's content and metadata include them.
+     */
+    public BitSet getMarkedRows() {
+        BitSet rows = new BitSet();
+        descriptor.getDeletionVector().getRowsList().forEach(rows::set);
+        return rows;
+    }
+
+    public int getMarkedRowCount() {
+        return descriptor.getDeletionVector().getRowsCount();
+    }
+
+    /** Returns the version that last marked a row of the block, or zero if none is marked. */
+    public long getMarkVersion() {
+        return descriptor.getDeletionVector().getVersion();
     }
 
     /** Returns the part of the stored bytes that locates the others, if the block can be read in parts. */

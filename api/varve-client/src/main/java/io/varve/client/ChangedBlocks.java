@@ -9,21 +9,22 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The block ids of one table that a sequence of commits added or removed. */
+/** The block ids of one table that a sequence of commits added, removed or marked rows in. */
 final class ChangedBlocks {
-    private final NavigableSet<Long> removedIds = new TreeSet<>();
+    private final NavigableSet<Long> changedIds = new TreeSet<>();
 
     /** Any block from this id on may have changed. */
     private long minAddedId = Long.MAX_VALUE;
 
     void addChange(VersionInfo.Change change) {
-        removedIds.addAll(change.removedBlockIds());
+        changedIds.addAll(change.removedBlockIds());
+        changedIds.addAll(change.markedBlockIds());
         minAddedId = change.truncated() || change.dropped() ? 1 : Math.min(minAddedId, change.firstBlockId());
     }
 
     /** Lists the changed blocks that {@code snapshot} has, in id order. */
     Iterator<BlockInfo> listBlocks(Snapshot snapshot, String table) {
-        NavigableSet<Long> ids = removedIds.headSet(minAddedId, false);
+        NavigableSet<Long> ids = changedIds.headSet(minAddedId, false);
         Iterator<Iterator<BlockInfo>> pages = new AbstractIterator<>() {
             private long minId;
 

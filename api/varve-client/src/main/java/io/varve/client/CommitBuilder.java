@@ -15,6 +15,8 @@ import io.varve.protocol.v1.NoInsertion;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TablesUnchanged;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +64,34 @@ public final class CommitBuilder {
         return this;
     }
 
-    /** Removes a block. The commit is refused unless the latest version contains it. */
+    /** Removes a block. The commit is refused unless the latest version contains it, without a marked row. */
     public CommitBuilder removeBlock(String table, long blockId) {
-        getChange(table).addRemovedBlockIds(blockId);
+        return addRemoval(table, blockId, 0);
+    }
+
+    /** Removes a block. The commit is refused unless the latest version contains it, with the marked rows that {@code block} has. */
+    public CommitBuilder removeBlock(String table, BlockInfo block) {
+        return addRemoval(table, block.getId(), block.getMarkVersion());
+    }
+
+    /**
+     * Deletes the stored {@code rows} of a typed block without rewriting it. The commit is refused unless the latest version contains
+     * the block, and has marked none of these rows. Their values stay in the store until the block is rewritten.
+     */
+    public CommitBuilder markRows(String table, long blockId, BitSet rows) {
+        rows.stream().forEach(getChange(table).addMarksBuilder().setBlockId(blockId)::addRows);
+        return this;
+    }
+
+    /** Like {@link #markRows}, for the block that this commit adds to {@code table} after {@code blockIndex} others. */
+    public CommitBuilder markAddedRows(String table, int blockIndex, BitSet rows) {
+        rows.stream().forEach(getChange(table).addMarksBuilder().setAddedBlockIndex(blockIndex)::addRows);
+        return this;
+    }
+
+    /** Declares that the blocks that the commit adds to {@code table} hold the same rows as those that it removes. */
+    public CommitBuilder declareRowsUnchanged(String table) {
+        getChange(table).setRowsUnchanged(true);
         return this;
     }
 
@@ -206,6 +233,18 @@ public final class CommitBuilder {
         isStarted = true;
         changes.values().forEach(commit::addChanges);
         return sender.apply(request.setCommit(commit));
+    }
+
+    /** Without a marked block, the request equals that of earlier releases, and so does its digest. */
+    private CommitBuilder addRemoval(String table, long blockId, long markVersion) {
+        TableChange.Builder change = getChange(table);
+        if (markVersion != 0 || change.getRemovedVectorVersionsCount() > 0) {
+            change.addAllRemovedVectorVersions(Collections.nCopies(
+                            change.getRemovedBlockIdsCount() - change.getRemovedVectorVersionsCount(), 0L))
+                    .addRemovedVectorVersions(markVersion);
+        }
+        change.addRemovedBlockIds(blockId);
+        return this;
     }
 
     private CommitBuilder addCompressedBlock(String table, NewBlock.Builder block) {

@@ -8,18 +8,20 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import io.varve.protocol.BlockCodec;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The net difference between two versions, in either order. Blocks are compared by id, and no block content is read.
+ * The net difference between two versions, in either order. Blocks are compared by id and marked rows, and no block content is read.
  * Its methods block. After a short history without a restore they list only the changed blocks, and otherwise they
  * stream the block lists of both versions.
  */
@@ -54,7 +56,11 @@ public final class Diff {
                 .map(this::compareTable)
                 .filter(diff -> diff.kind() != TableDiff.Kind.CHANGED
                         || diff.metadataChanged()
-                        || diff.addedBlockCount() + diff.removedBlockCount() > 0)
+                        || diff.addedBlockCount()
+                                        + diff.removedBlockCount()
+                                        + diff.markedRowCount()
+                                        + diff.unmarkedRowCount()
+                                > 0)
                 .toList();
     }
 
@@ -71,8 +77,12 @@ public final class Diff {
             @Override
             protected @Nullable BlockChange computeNext() {
                 while (before.hasNext() && peekId(before) == peekId(after)) {
-                    before.next();
-                    after.next();
+                    BlockInfo previous = requireNonNull(before.next());
+                    BlockInfo block = requireNonNull(after.next());
+                    if (previous.getMarkVersion() != block.getMarkVersion()
+                            && !previous.getMarkedRows().equals(block.getMarkedRows())) {
+                        return new BlockChange(true, block, Optional.of(previous));
+                    }
                 }
                 if (peekId(before) < peekId(after)) {
                     return new BlockChange(false, requireNonNull(before.next()));
@@ -94,7 +104,8 @@ public final class Diff {
             for (VersionInfo.Change change : version.changes()) {
                 changes.computeIfAbsent(change.table(), table -> new ChangedBlocks())
                         .addChange(change);
-                removalCount += change.removedBlockIds().size();
+                removalCount += change.removedBlockIds().size()
+                        + change.markedBlockIds().size();
             }
             if (version.restoredVersion().isPresent() || removalCount > MAX_HISTORY_REMOVALS) {
                 return null;
@@ -125,9 +136,18 @@ public final class Diff {
     private TableDiff compareTable(String table) {
         LongSummaryStatistics added = new LongSummaryStatistics();
         LongSummaryStatistics removed = new LongSummaryStatistics();
-        listBlocks(table)
-                .forEach(change ->
-                        (change.added() ? added : removed).accept(change.block().getStoredSize()));
+        long markedRowCount = 0;
+        long unmarkedRowCount = 0;
+        for (BlockChange change : listBlocks(table)) {
+            if (change.previous().isEmpty()) {
+                (change.added() ? added : removed).accept(change.block().getStoredSize());
+            } else {
+                BitSet commonRows = change.block().getMarkedRows();
+                commonRows.and(change.previous().get().getMarkedRows());
+                markedRowCount += change.block().getMarkedRowCount() - commonRows.cardinality();
+                unmarkedRowCount += change.previous().get().getMarkedRowCount() - commonRows.cardinality();
+            }
+        }
         ByteString before = from.metadataHashes().get(table);
         ByteString after = to.metadataHashes().get(table);
         TableDiff.Kind kind = before == null
@@ -140,7 +160,9 @@ public final class Diff {
                 added.getCount(),
                 added.getSum(),
                 removed.getCount(),
-                removed.getSum());
+                removed.getSum(),
+                markedRowCount,
+                unmarkedRowCount);
     }
 
     private static long peekId(PeekingIterator<BlockInfo> blocks) {

@@ -26,8 +26,14 @@ public final class Snapshot {
     private final Database database;
     private final long version;
     private final SnapshotDescriptor descriptor;
+    private final boolean readsMarkedBlocks;
 
     Snapshot(Database database, SnapshotDescriptor descriptor) {
+        this(database, descriptor, /* readsMarkedBlocks= */ false);
+    }
+
+    private Snapshot(Database database, SnapshotDescriptor descriptor, boolean readsMarkedBlocks) {
+        this.readsMarkedBlocks = readsMarkedBlocks;
         this.database = database;
         version = descriptor.getVersion();
         this.descriptor = descriptor;
@@ -60,7 +66,16 @@ public final class Snapshot {
     public Snapshot withCallbackExecutor(Executor executor) {
         return new Snapshot(
                 new Database(database.getDispatcher().withCallbackExecutor(executor), database.getName(), null),
-                descriptor);
+                descriptor,
+                readsMarkedBlocks);
+    }
+
+    /**
+     * Returns this version for a caller that omits the {@linkplain BlockInfo#getMarkedRows marked rows} of the blocks that it reads.
+     * Otherwise the read of a block with such a row throws a {@link RejectedException} with the code {@code BLOCK_HAS_MARKED_ROWS}.
+     */
+    public Snapshot withMarkedBlocks() {
+        return new Snapshot(database, descriptor, /* readsMarkedBlocks= */ true);
     }
 
     /** Lists the tables in name order. */
@@ -195,7 +210,7 @@ public final class Snapshot {
     }
 
     private ListBlocks.Builder newBlockQuery(String table) {
-        return ListBlocks.newBuilder().setVersion(version).setTable(table);
+        return ListBlocks.newBuilder().setVersion(version).setTable(table).setAcceptsDeletionVectors(true);
     }
 
     private <T> Call<T> startReadBlock(String table, long blockId, int maxStoredSize, Function<Response, T> decoder) {
@@ -209,7 +224,8 @@ public final class Snapshot {
                 .setTable(table)
                 .setBlockId(blockId)
                 .setMaxStoredSize(maxStoredSize)
-                .setAcceptsSections(true);
+                .setAcceptsSections(true)
+                .setAcceptsDeletionVectors(readsMarkedBlocks);
     }
 
     private static byte[] decodeContent(Response response) {

@@ -23,6 +23,8 @@ public record VersionInfo(
      * The change to one table. Added blocks have consecutive ids from {@code firstBlockId}.
      *
      * @param insertedBlockCount see {@link CommitBuilder#declareInsertion}
+     * @param markedBlockIds the earlier blocks in which the version {@linkplain CommitBuilder#markRows marked} rows
+     * @param rowsUnchanged see {@link CommitBuilder#declareRowsUnchanged}
      */
     public record Change(
             String table,
@@ -33,7 +35,36 @@ public record VersionInfo(
             boolean truncated,
             boolean dropped,
             boolean metadataChanged,
-            int insertedBlockCount) {
+            int insertedBlockCount,
+            List<Long> markedBlockIds,
+            int markedRowCount,
+            boolean rowsUnchanged) {
+        /** Describes a change without marks. */
+        public Change(
+                String table,
+                long firstBlockId,
+                int addedBlockCount,
+                List<Long> removedBlockIds,
+                boolean created,
+                boolean truncated,
+                boolean dropped,
+                boolean metadataChanged,
+                int insertedBlockCount) {
+            this(
+                    table,
+                    firstBlockId,
+                    addedBlockCount,
+                    removedBlockIds,
+                    created,
+                    truncated,
+                    dropped,
+                    metadataChanged,
+                    insertedBlockCount,
+                    List.of(),
+                    0,
+                    false);
+        }
+
         /** Describes a change without a declared insertion. */
         public Change(
                 String table,
@@ -66,7 +97,10 @@ public record VersionInfo(
                     delta.getTruncated(),
                     delta.getDropped(),
                     delta.getMetadataChanged(),
-                    delta.getInsertedBlockCount());
+                    delta.getInsertedBlockCount(),
+                    delta.getMarkedBlockIdsList(),
+                    delta.getMarkedRowCount(),
+                    delta.getRowsUnchanged());
         }
     }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.client.BlockInfo;
+import io.varve.protocol.BlockHeader;
 import io.varve.protocol.Limits;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -18,14 +19,13 @@ import java.util.Map;
  * @param bounds the least and the greatest sort key, by stored name
  */
 record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
-    private static final int FORMAT_MARKER = 0x56544231; // "VTB1"
-    private static final int HEADER_BYTES = 8;
     private static final int MAX_METADATA_BYTES = 4096;
     private static final int MAX_ENTRY_BYTES = 3 + Limits.MAX_NAME_BYTES + 2 * SortKeys.MAX_KEY_BYTES;
 
     static byte[] computeMetadata(ArrowBlock block) {
-        ByteBuffer metadata =
-                ByteBuffer.allocate(MAX_METADATA_BYTES).putInt(FORMAT_MARKER).putInt(block.getRowCount());
+        ByteBuffer metadata = ByteBuffer.allocate(MAX_METADATA_BYTES)
+                .putInt(BlockHeader.MARKER)
+                .putInt(block.getRowCount());
         for (ArrowArray array : block.getColumns().values()) {
             if (metadata.remaining() < MAX_ENTRY_BYTES) {
                 break;
@@ -40,7 +40,7 @@ record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
     }
 
     static boolean hasHeader(ByteBuffer metadata) {
-        return metadata.remaining() >= HEADER_BYTES && metadata.getInt() == FORMAT_MARKER;
+        return metadata.remaining() >= BlockHeader.BYTES && metadata.getInt() == BlockHeader.MARKER;
     }
 
     /** Throws {@link IllegalArgumentException} if {@code bytes} are not the metadata of a typed block. */
@@ -62,10 +62,14 @@ record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
         return new BlockStatistics(rowCount, bounds);
     }
 
-    /** Like {@link #parseMetadata}, but throws a {@link TableException} that names {@code block}. */
+    /**
+     * Like {@link #parseMetadata}, but throws a {@link TableException} that names {@code block}. The row count excludes the marked rows,
+     * and can be zero. The bounds may still be those of marked rows.
+     */
     static BlockStatistics ofBlock(String table, BlockInfo block) {
         try {
-            return parseMetadata(block.getMetadata());
+            BlockStatistics stored = parseMetadata(block.getMetadata());
+            return new BlockStatistics(stored.rowCount - block.getMarkedRowCount(), stored.bounds);
         } catch (IllegalArgumentException e) {
             throw RowBlock.describeInvalidBlock(table, block, e);
         }

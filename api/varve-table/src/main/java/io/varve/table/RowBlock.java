@@ -8,30 +8,41 @@ import io.varve.protocol.BufferPool;
 import io.varve.protocol.runtime.WorkMeter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.NullVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
-/** One block of a scan. Its content may still be in transit. Thread-safe. */
+/** One block of a scan, without its marked rows: counts and indexes skip them. Its content may still be in transit. Thread-safe. */
 public final class RowBlock {
     private final String table;
     private final StoredSchema schema;
     private final Set<String> scannedNames;
     private final BlockSource source;
+
+    /** Counts the marked rows too, and has no bounds. */
     private final BlockStatistics statistics;
 
+    /** Stored indexes. */
+    private final BitSet markedRows;
+
     RowBlock(String table, StoredSchema schema, Set<String> scannedNames, BlockSource source) {
+        markedRows = source.getInfo().getMarkedRows();
         this.scannedNames = scannedNames;
         this.table = table;
         this.schema = schema;
         this.source = source;
-        statistics = BlockStatistics.ofBlock(table, source.getInfo());
+        BlockInfo info = source.getInfo();
+        statistics = new BlockStatistics(
+                BlockStatistics.ofBlock(table, info).rowCount() + info.getMarkedRowCount(), Map.of());
     }
 
     public BlockInfo getInfo() {
@@ -44,7 +55,7 @@ public final class RowBlock {
     }
 
     public int getRowCount() {
-        return statistics.rowCount();
+        return statistics.rowCount() - getInfo().getMarkedRowCount();
     }
 
     /**
@@ -124,8 +135,7 @@ public final class RowBlock {
                         loadedColumns,
                         getRowCount(),
                         allocator,
-                        (vector, index) ->
-                                readColumn(schema, block, loadedColumns.get(index), vector, 0, getRowCount()))
+                        (vector, index) -> readColumn(schema, block, loadedColumns.get(index), vector, markedRows))
                 .getFieldVectors()
                 .iterator();
         List<FieldVector> vectors = new ArrayList<>();
@@ -140,8 +150,9 @@ public final class RowBlock {
                 .findFirst();
     }
 
+    /** Reads the stored rows of {@code block} that are not among {@code omittedRows}. */
     static void readColumn(
-            StoredSchema schema, ArrowBlock block, Column column, FieldVector target, int firstRow, int rowCount) {
+            StoredSchema schema, ArrowBlock block, Column column, FieldVector target, BitSet omittedRows) {
         Column stored = findStoredColumn(schema, block, column).orElse(null);
         if (stored == null) {
             return;
@@ -149,28 +160,33 @@ public final class RowBlock {
         ArrowArray array = requireNonNull(block.getColumns().get(stored.name()));
         ArrayValidator.checkColumn(array, stored.type());
         try (FieldVector loaded = stored.toField().createVector(target.getAllocator())) {
-            if (!ArrowTypes.holdsSqlText(array.field(), stored.type())) {
-                loadRows(array, stored.type(), loaded, firstRow, rowCount);
-            } else if (stored.type().equals(column.type())) {
-                ValueParser.parseStoredValues(array, column, target, firstRow, rowCount);
-                return;
-            } else {
+            if (ArrowTypes.holdsSqlText(array.field(), stored.type())) {
                 // The text 0.1 of a FLOAT is not the DOUBLE 0.1, so text is parsed before it is widened.
-                ValueParser.parseStoredValues(array, stored, loaded, firstRow, rowCount);
-                loaded.setValueCount(rowCount);
+                int start = omittedRows.nextClearBit(0);
+                int end = Math.max(start, omittedRows.previousClearBit(array.length() - 1) + 1);
+                loadRowsExcept(omittedRows.get(start, end), stored.type(), loaded, vector -> {
+                    ValueParser.parseStoredValues(
+                            array, new Column(column.name(), stored.type()), vector, start, end - start);
+                    vector.setValueCount(end - start);
+                });
+            } else {
+                loadRowsExcept(omittedRows, stored.type(), loaded, array::loadVector);
             }
             convertColumn(loaded, stored.type(), target, column);
         }
     }
 
-    private static void loadRows(ArrowArray array, ColumnType layout, FieldVector target, int firstRow, int rowCount) {
-        if (rowCount == array.length()) {
-            array.loadVector(target);
+    /** {@code loader} fills a vector with all rows. */
+    private static void loadRowsExcept(
+            BitSet omittedRows, ColumnType layout, FieldVector target, Consumer<FieldVector> loader) {
+        if (omittedRows.isEmpty()) {
+            loader.accept(target);
             return;
         }
         try (FieldVector allRows = target.getField().createVector(target.getAllocator())) {
-            array.loadVector(allRows);
-            new VectorAppender(allRows, target, layout, ArrowRows.NO_DICTIONARIES).appendRange(firstRow, 0, rowCount);
+            loader.accept(allRows);
+            int rowCount = allRows.getValueCount() - omittedRows.cardinality();
+            new VectorAppender(allRows, target, layout, ArrowRows.NO_DICTIONARIES).appendAllExcept(omittedRows);
             target.setValueCount(rowCount);
         }
     }

@@ -8,10 +8,12 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.WorkMeter;
+import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.EncodedRows;
 import io.varve.protocol.v1.ReadRows;
 import io.varve.protocol.v1.RowPage;
 import io.varve.table.ColumnType.Kind;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -83,16 +85,17 @@ public final class RowCodec {
         });
     }
 
-    /** Returns the rows that {@code read} selects from a block's {@code content}. */
-    public static RowPage decodeRows(ReadRows read, byte[] content) {
+    /** Returns the rows that {@code read} selects from a block's {@code content}, which has the deletion vector {@code marks}. */
+    public static RowPage decodeRows(ReadRows read, byte[] content, DeletionVector marks) {
         return runWithAllocator(content.length, allocator -> {
             StoredSchema schema = parseSchema(read.getTableMetadata());
             ArrowBlock block = ArrowBlock.parseContent(content, content.length);
+            int visibleCount = block.getRowCount() - marks.getRowsCount();
             checkArgument(
-                    Integer.compareUnsigned(read.getFirstRow(), block.getRowCount()) < 0,
+                    Integer.compareUnsigned(read.getFirstRow(), visibleCount) < 0,
                     "first_row is %s; the block has %s rows",
                     Integer.toUnsignedLong(read.getFirstRow()),
-                    block.getRowCount());
+                    visibleCount);
             List<Column> selected = read.getColumnsCount() == 0
                     ? schema.schema().columns()
                     : read.getColumnsList().stream()
@@ -106,18 +109,30 @@ public final class RowCodec {
             if (columns.isEmpty()) {
                 return RowPage.getDefaultInstance();
             }
-            int rowCount = Math.min(block.getRowCount() - read.getFirstRow(), computeMaxPageRowCount(columns));
+            int rowCount = Math.min(visibleCount - read.getFirstRow(), computeMaxPageRowCount(columns));
+            BitSet omittedRows = selectOmittedRows(marks, block.getRowCount(), read.getFirstRow(), rowCount);
             try (VectorSchemaRoot rows = ArrowRows.createRows(
                             columns,
                             rowCount,
                             allocator,
-                            (target, index) -> RowBlock.readColumn(
-                                    schema, block, columns.get(index), target, read.getFirstRow(), rowCount));
+                            (target, index) ->
+                                    RowBlock.readColumn(schema, block, columns.get(index), target, omittedRows));
                     BlockBuilder page = new BlockBuilder(columns, allocator)) {
                 page.appendRows(rows, 0, /* isImmutable= */ false);
                 return buildPage(page);
             }
         });
+    }
+
+    /** Returns the stored indexes of all rows but {@code rowCount} unmarked ones from {@code firstRow} on. */
+    private static BitSet selectOmittedRows(DeletionVector marks, int storedCount, int firstRow, int rowCount) {
+        BitSet omitted = new BitSet();
+        marks.getRowsList().forEach(omitted::set);
+        int start = RowIndexes.toStored(firstRow, omitted);
+        int end = RowIndexes.toStored(firstRow + rowCount - 1, omitted) + 1;
+        omitted.set(0, start);
+        omitted.set(end, storedCount);
+        return omitted;
     }
 
     /** Returns a page without rows, whose fields are those that {@link #decodeRows} gives all columns. */

@@ -32,7 +32,7 @@ final class RowSelector {
     private final RowHashes hashes = new RowHashes();
     /** The blocks of the first attempt's version that may have a matching row. */
     private final Set<Long> originalBlockIds = new HashSet<>();
-    /** The indexes of the selected rows in later blocks, by block id. */
+    /** The stored indexes of the selected rows in later blocks, by block id. */
     private final Map<Long, BitSet> copiedRows = new HashMap<>();
 
     private @Nullable TableSnapshot table;
@@ -87,7 +87,9 @@ final class RowSelector {
     BitSet selectRows(RowBlock block) {
         long blockId = block.getInfo().getId();
         if (!originalBlockIds.contains(blockId)) {
-            return (BitSet) copiedRows.getOrDefault(blockId, new BitSet()).clone();
+            return RowIndexes.toVisible(
+                    copiedRows.getOrDefault(blockId, new BitSet()),
+                    block.getInfo().getMarkedRows());
         }
         BitSet matches = edit.matchFilters(block);
         if (matches.isEmpty()) {
@@ -130,14 +132,18 @@ final class RowSelector {
         HashCounts selectedRows = new HashCounts(selectedHashes.build());
         long firstCopyId = change.firstBlockId() + change.insertedBlockCount();
         for (RowBlock block : readCandidates(after, blockId -> blockId >= firstCopyId)) {
+            BitSet copies = new BitSet();
             hashes.hashRows(block, edit.matchFilters(block), (hash, index) -> {
                 // If another delete removed some of several equal rows, it removed the older ones.
                 if (!newerRows.remove(hash) && selectedRows.removeHash(hash.getAsLong())) {
-                    copiedRows
-                            .computeIfAbsent(block.getInfo().getId(), blockId -> new BitSet())
-                            .set(index);
+                    copies.set(index);
                 }
             });
+            if (!copies.isEmpty()) {
+                copiedRows.put(
+                        block.getInfo().getId(),
+                        RowIndexes.toStored(copies, block.getInfo().getMarkedRows()));
+            }
         }
     }
 

@@ -38,7 +38,7 @@ public final class TableSnapshot {
     }
 
     private TableSnapshot(Snapshot snapshot, TableInfo info, StoredSchema schema) {
-        this.snapshot = snapshot;
+        this.snapshot = snapshot.withMarkedBlocks();
         this.info = info;
         this.schema = schema;
     }

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.runtime.WorkMeter;
+import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.ReadRows;
 import java.lang.management.ManagementFactory;
@@ -65,7 +66,8 @@ class MeteredRowsTest {
         byte[] content = decompressBlock(RowCodec.encodeRows(table, rows).getBlocks(0));
         ReadRows read = ReadRows.newBuilder().setTableMetadata(table).build();
         assertThat(countAborts(() -> RowCodec.encodeRows(table, rows))).isGreaterThan(20);
-        assertThat(countAborts(() -> RowCodec.decodeRows(read, content))).isGreaterThan(20);
+        assertThat(countAborts(() -> RowCodec.decodeRows(read, content, DeletionVector.getDefaultInstance())))
+                .isGreaterThan(20);
     }
 
     @Test
@@ -85,7 +87,8 @@ class MeteredRowsTest {
                 StoredSchema.ofNewTable(TableSchema.of(narrow)).widenColumn("v", new ColumnType("HUGEINT"));
         ReadRows.Builder read = ReadRows.newBuilder().setTableMetadata(ByteString.copyFrom(widened.toMetadata()));
         for (int firstRow : List.of(1000, rowCount - 7)) {
-            byte[] frame = RowCodec.decodeRows(read.setFirstRow(firstRow).build(), content)
+            byte[] frame = RowCodec.decodeRows(
+                            read.setFirstRow(firstRow).build(), content, DeletionVector.getDefaultInstance())
                     .getCompressedRows()
                     .toByteArray();
             byte[] page = Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame));

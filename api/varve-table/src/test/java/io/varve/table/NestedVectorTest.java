@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -118,8 +119,7 @@ class NestedVectorTest {
                     ArrowBlock.parseContent(content, content.length),
                     column,
                     actual,
-                    0,
-                    1);
+                    new BitSet());
             actual.setValueCount(1);
             assertThat(actual.getObject(0)).isEqualTo(expected.getVector(0).getObject(0));
         }

@@ -18,6 +18,15 @@ public final class Limits {
     /** Counts added and removed blocks. */
     public static final int MAX_BLOCKS_PER_COMMIT = 100_000;
 
+    /** Bounds a block's descriptor, which holds its deletion vector. */
+    public static final int MAX_MARKED_ROWS_PER_BLOCK = 4096;
+
+    /** One decision writes all vectors of a commit. */
+    public static final int MAX_MARKED_BLOCKS_PER_COMMIT = 4096;
+
+    /** Includes the earlier marks of the commit's marked blocks, because it writes their vectors whole. */
+    public static final int MAX_MARKED_ROWS_PER_COMMIT = 500_000;
+
     public static final int MAX_TABLES_PER_COMMIT = 1000;
     public static final int MAX_OFFSETS_PER_COMMIT = 1000;
 

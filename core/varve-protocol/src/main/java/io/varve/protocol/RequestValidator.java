@@ -272,6 +272,7 @@ public final class RequestValidator {
         }
         checkLimit("Metadata size in bytes of all tables", metadataBytes, Limits.MAX_TABLE_METADATA_BYTES_PER_COMMIT);
         checkLimit("Block count", blockCount, Limits.MAX_BLOCKS_PER_COMMIT);
+        MarkValidator.validateChanges(changes);
         checkArgument(
                 contentBytes <= Limits.MAX_UNCOMPRESSED_REQUEST_BYTES,
                 "Uncompressed size in bytes of all blocks is %s; the limit is %s",

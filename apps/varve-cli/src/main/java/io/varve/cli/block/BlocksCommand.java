@@ -36,6 +36,7 @@ public final class BlocksCommand extends ReadCommand {
                 .add("added_version", block.getAddedVersion())
                 .add("uncompressed_size", block.getUncompressedSize())
                 .add("stored_size", block.getStoredSize())
-                .add("content_hash", block.getContentHash());
+                .add("content_hash", block.getContentHash())
+                .add("marked_rows", block.getMarkedRowCount());
     }
 }

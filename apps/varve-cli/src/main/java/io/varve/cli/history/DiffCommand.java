@@ -29,7 +29,10 @@ public final class DiffCommand extends ReadCommand {
             description = "A version number or a tag. Default: the latest version.")
     private @Nullable String to;
 
-    @Option(names = "--table", paramLabel = "TABLE", description = "Lists the added and removed blocks of this table.")
+    @Option(
+            names = "--table",
+            paramLabel = "TABLE",
+            description = "Lists the added, removed and marked blocks of this table.")
     private @Nullable String table;
 
     @Override
@@ -58,13 +61,15 @@ public final class DiffCommand extends ReadCommand {
                 .add("added_blocks", diff.addedBlockCount())
                 .add("added_bytes", diff.addedBytes())
                 .add("removed_blocks", diff.removedBlockCount())
-                .add("removed_bytes", diff.removedBytes());
+                .add("removed_bytes", diff.removedBytes())
+                .add("marked_rows", diff.markedRowCount())
+                .add("unmarked_rows", diff.unmarkedRowCount());
     }
 
     private static Fields describeBlock(BlockChange change) {
         return new Fields()
                 .add("id", change.block().getId())
-                .add("change", change.added() ? "added" : "removed")
+                .add("change", change.previous().isPresent() ? "marked" : change.added() ? "added" : "removed")
                 .add("stored_size", change.block().getStoredSize());
     }
 }

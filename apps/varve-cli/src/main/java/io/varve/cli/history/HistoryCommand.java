@@ -53,6 +53,11 @@ public final class HistoryCommand extends ReadCommand {
                                 .mapToInt(change -> change.removedBlockIds().size())
                                 .sum())
                 .add(
+                        "marked_rows",
+                        changes.stream()
+                                .mapToInt(VersionInfo.Change::markedRowCount)
+                                .sum())
+                .add(
                         "restored_version",
                         version.restoredVersion().isPresent()
                                 ? version.restoredVersion().getAsLong()

@@ -15,6 +15,7 @@ import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.FailureCode;
@@ -23,7 +24,9 @@ import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TableChange;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,31 +66,72 @@ public final class Blocks {
                             definition.getTruncatedVersion())));
         }
         PageBudget budget = new PageBudget(list.getLimit());
+        List<BlockDescriptor> blocks = new ArrayList<>();
         for (LocatedBlock block = cursor.nextBlock(budget);
                 block != null && budget.tryAdd(block.getBlock());
                 block = cursor.nextBlock(budget)) {
-            page.addBlocks(block.getBlock());
+            blocks.add(block.getBlock());
         }
-        return Response.newBuilder()
-                .setBlockPage(page.setHasMore(budget.finishPage(query, cursor.getNextKey())))
-                .build();
+        page.addAllBlocks(
+                DeletionVectors.prefetchRange(view, tableKey, table.lineage(), blocks)
+                        ? addVectors(view, list, tableKey, table.lineage(), blocks)
+                        : blocks);
+        boolean hasMore = budget.finishPage(query, cursor.getNextKey()) || page.getBlocksCount() < blocks.size();
+        return Response.newBuilder().setBlockPage(page.setHasMore(hasMore)).build();
+    }
+
+    /** Returns as many of {@code blocks} as fit in a page with their deletion vectors. */
+    private static List<BlockDescriptor> addVectors(
+            IndexView view, ListBlocks list, byte[] tableKey, Lineage lineage, List<BlockDescriptor> blocks) {
+        // A client of an earlier release reads a table's metadata with such a request, and can still append to the
+        // table.
+        boolean isMetadataRead = list.getLimit() == 1 && list.getAfterBlockId() == 0;
+        PageBudget budget = new PageBudget(0);
+        List<BlockDescriptor> result = new ArrayList<>();
+        for (BlockDescriptor stored : blocks) {
+            BlockDescriptor block = DeletionVectors.addVector(view, tableKey, lineage, stored);
+            if (!budget.tryAdd(block)) {
+                break;
+            }
+            if (!list.getAcceptsDeletionVectors() && !isMetadataRead) {
+                DeletionVectors.checkUnmarked(list.getTable(), list.getVersion(), block);
+            }
+            result.add(block);
+        }
+        return result;
     }
 
     public static Response locateBlock(Query query, Request request) {
         ReadBlock read = request.getReadBlock();
         IndexView view = query.getView();
-        byte[] key = Keys.append(Tables.encodeTableKey(request.getDatabase(), read.getTable()), read.getBlockId());
+        byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), read.getTable());
+        byte[] key = Keys.append(tableKey, read.getBlockId());
         OpenTable table = openTable(
-                query, request.getDatabase(), read.getTable(), read.getVersion(), lineage -> findBlock(view, key));
-        LocatedBlock block = findBlock(view, key);
-        if (block == null
-                || !table.lineage().containsBlock(block)
-                || read.getBlockId() < table.definition().getFirstBlockId()) {
-            throw newNotFoundException(read.getTable(), read.getBlockId(), read.getVersion());
+                query,
+                request.getDatabase(),
+                read.getTable(),
+                read.getVersion(),
+                lineage -> prefetchBlocks(view, tableKey, lineage, List.of(read.getBlockId())));
+        LocatedBlock block =
+                getLiveBlock(view, read.getTable(), key, table.definition().getFirstBlockId(), table.lineage());
+        BlockDescriptor descriptor = DeletionVectors.addVector(view, tableKey, table.lineage(), block.getBlock());
+        if (!read.getAcceptsDeletionVectors()) {
+            DeletionVectors.checkUnmarked(read.getTable(), read.getVersion(), descriptor);
         }
         return Response.newBuilder()
-                .setLocatedBlock(Relocations.relocateBlock(view, block))
+                .setLocatedBlock(
+                        Relocations.relocateBlock(view, block).toBuilder().setBlock(descriptor))
                 .build();
+    }
+
+    /** Returns a block of the version of {@code lineage}, in which its table starts at {@code firstBlockId}. */
+    static LocatedBlock getLiveBlock(IndexView view, String table, byte[] key, long firstBlockId, Lineage lineage) {
+        LocatedBlock block = findBlock(view, key);
+        long blockId = decodeBlockId(key);
+        if (block == null || blockId < firstBlockId || !lineage.containsBlock(block)) {
+            throw newNotFoundException(table, blockId, lineage.getVersion());
+        }
+        return block;
     }
 
     static @Nullable LocatedBlock findBlock(IndexView view, byte[] key) {
@@ -96,14 +140,12 @@ public final class Blocks {
         return removed == null ? block : decodeRemovedBlock(removed);
     }
 
-    /** Records that the version after {@code lineage} removes the live block {@code blockId}. Returns that block. */
+    /** Records the removal at {@code index} of {@code change} with the version after {@code lineage}. Returns that block. */
     static LocatedBlock removeBlock(
-            Decision decision, String table, byte[] tableKey, long firstBlockId, Lineage lineage, long blockId) {
-        byte[] key = Keys.append(tableKey, blockId);
-        LocatedBlock block = findBlock(decision.getView(), key);
-        if (block == null || blockId < firstBlockId || !lineage.containsBlock(block)) {
-            throw newNotFoundException(table, blockId, lineage.getVersion());
-        }
+            Decision decision, TableChange change, int index, byte[] tableKey, long firstBlockId, Lineage lineage) {
+        byte[] key = Keys.append(tableKey, change.getRemovedBlockIds(index));
+        LocatedBlock block = getLiveBlock(decision.getView(), change.getTable(), key, firstBlockId, lineage);
+        RowMarker.checkRemoval(decision.getView(), key, lineage, change, index);
         decision.getBatch().delete(Family.BLOCKS, key);
         decision.getBatch()
                 .put(
@@ -135,11 +177,15 @@ public final class Blocks {
                 encodeRemovedBlock(LIVE_BLOCKS.encodeValue(earlier), block.getRemovedVersions(earlierCount - 1)));
     }
 
-    /** Loads the index pages of {@code blockIds} together. */
-    static void prefetchBlocks(IndexView view, byte[] tableKey, List<Long> blockIds) {
-        view.prefetch(blockIds.stream()
-                .<Runnable>map(blockId -> () -> findBlock(view, Keys.append(tableKey, blockId)))
-                .toList());
+    /** Loads the index pages of {@code blockIds} and of their deletion vectors together. */
+    static void prefetchBlocks(IndexView view, byte[] tableKey, Lineage lineage, List<Long> blockIds) {
+        List<Runnable> reads = new ArrayList<>();
+        for (long blockId : blockIds) {
+            byte[] key = Keys.append(tableKey, blockId);
+            reads.add(() -> findBlock(view, key));
+            reads.add(() -> DeletionVectors.findVector(view, key, lineage));
+        }
+        view.prefetch(reads);
     }
 
     private static byte[] encodeRemovedBlock(ByteString liveValue, long removedVersion) {

@@ -148,6 +148,12 @@ public enum DatabaseFamily {
         boolean isNeeded(GarbageScan scan, byte[] key, ByteString value) {
             return getWrittenVersion(key, value) >= Retention.getHorizon(scan.getDatabase());
         }
+    },
+    DELETION_VECTORS(Family.DELETION_VECTORS, Removal.PURGED) {
+        @Override
+        boolean isNeeded(GarbageScan scan, byte[] key, ByteString value) {
+            return scan.isVectorNeeded(key);
+        }
     };
 
     /** What happens to an entry that no retained version needs. */

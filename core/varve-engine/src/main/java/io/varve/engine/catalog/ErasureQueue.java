@@ -53,20 +53,14 @@ public final class ErasureQueue {
                     FailureCode.DATABASE_NOT_FOUND, "Database '" + request.getDatabase() + "' has never existed");
         }
         ErasureStatus.Builder status = ErasureStatus.newBuilder().setLogPosition(database.getLogPosition());
-        byte[] databaseKey = Keys.encode(request.getDatabase());
-        Cursor erasures = view.scan(Family.ERASURES, databaseKey, Keys.getPrefixEnd(databaseKey));
-        ReleaseEntry release = ReleaseQueue.RELEASES.get(view, databaseKey);
-        OptionalLong deferredPosition = DeferredRepacks.findFirstPosition(view, request.getDatabase());
         if (!ErasureMigration.isComplete(view) || query.awaitsLeftoverSweep()) {
             status.setPendingPosition(0);
         } else {
-            Streams.concat(
-                            deferredPosition.stream(),
-                            erasures.next() ? LongStream.of(decodeItem(erasures).firstPosition()) : LongStream.empty(),
-                            release != null ? LongStream.of(release.getFirstPosition()) : LongStream.empty())
-                    .min()
+            BlockedErasures.findPendingPosition(
+                            view, request.getDatabase(), findQueuedPosition(view, request.getDatabase()))
                     .ifPresent(status::setPendingPosition);
         }
+        status.addAllBlockingTables(BlockedErasures.listTables(view, request.getDatabase(), database));
         if (request.getGetErasure().getWithRetained()) {
             if (database.getDropped() && !database.hasPendingImport()) {
                 status.setIsDropped(true);
@@ -113,6 +107,18 @@ public final class ErasureQueue {
                                 .build());
             }
         }
+    }
+
+    /** Returns the first position of the earliest release of {@code database} that the leader has yet to finish or to erase. */
+    static OptionalLong findQueuedPosition(IndexView view, String database) {
+        byte[] databaseKey = Keys.encode(database);
+        Cursor erasures = view.scan(Family.ERASURES, databaseKey, Keys.getPrefixEnd(databaseKey));
+        ReleaseEntry release = ReleaseQueue.RELEASES.get(view, databaseKey);
+        return Streams.concat(
+                        DeferredRepacks.findFirstPosition(view, database).stream(),
+                        erasures.next() ? LongStream.of(decodeItem(erasures).firstPosition()) : LongStream.empty(),
+                        release != null ? LongStream.of(release.getFirstPosition()) : LongStream.empty())
+                .min();
     }
 
     /** Returns up to {@code maxCount} items in key order, from the first or from the one after {@code previous}. */

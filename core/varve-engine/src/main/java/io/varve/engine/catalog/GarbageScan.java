@@ -9,9 +9,11 @@ import io.varve.engine.index.Cursor;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Manifest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,10 +39,20 @@ final class GarbageScan {
     /** A page also passes over up to this multiple of its entries in deleted ones. */
     private static final int HIDDEN_ENTRIES_PER_WORK = 16;
 
+    /** Decoding this many rows of a deletion vector costs about as much as one entry. */
+    private static final int VECTOR_ROWS_PER_WORK = 128;
+
     record Entry(DatabaseFamily descriptor, ByteString key, ByteString value) {}
 
-    /** {@code continuation} is empty after the last page. */
-    record Page(List<Entry> entries, List<Manifest> redactedManifests, ByteString continuation) {}
+    /**
+     * @param blockingTables the tables of the page's blocks that hold a marked row which only expired versions show
+     * @param continuation empty after the last page
+     */
+    record Page(
+            List<Entry> entries,
+            List<Manifest> redactedManifests,
+            Set<String> blockingTables,
+            ByteString continuation) {}
 
     private record NameVersion(String name, long version) {}
 
@@ -69,6 +81,8 @@ final class GarbageScan {
     Page readPage(List<DatabaseFamily> families, ByteString continuation, int maxWorkCount) {
         List<Entry> garbage = new ArrayList<>();
         List<Manifest> redactedManifests = new ArrayList<>();
+        Set<String> blockingTables = new TreeSet<>();
+        byte[] judgedBlockKey = {};
         int firstIndex = continuation.isEmpty() ? 0 : Byte.toUnsignedInt(continuation.byteAt(0));
         long byteCount = 0;
         int hiddenCount = 0;
@@ -87,6 +101,7 @@ final class GarbageScan {
                     return new Page(
                             garbage,
                             redactedManifests,
+                            blockingTables,
                             ByteString.copyFrom(new byte[] {(byte) index}).concat(key.substring(databaseKey.length)));
                 }
                 if (cursor.isHidden()) {
@@ -99,10 +114,19 @@ final class GarbageScan {
                     garbage.add(entry);
                 } else if (entry.descriptor() == DatabaseFamily.MANIFESTS) {
                     redactManifest(entry).ifPresent(redactedManifests::add);
+                } else if (entry.descriptor() == DatabaseFamily.DELETION_VECTORS) {
+                    byte[] blockKey = DeletionVectors.decodeBlockKey(key.toByteArray());
+                    String table = Keys.decodeName(blockKey, databaseKey.length);
+                    if (!Arrays.equals(blockKey, judgedBlockKey)
+                            && !blockingTables.contains(table)
+                            && holdsExpiredRow(blockKey)) {
+                        blockingTables.add(table);
+                    }
+                    judgedBlockKey = blockKey;
                 }
             }
         }
-        return new Page(garbage, redactedManifests, ByteString.EMPTY);
+        return new Page(garbage, redactedManifests, blockingTables, ByteString.EMPTY);
     }
 
     /** Returns the locations that {@code entries} reference. The entries of an unfinished commit are not references. */
@@ -151,17 +175,66 @@ final class GarbageScan {
     }
 
     boolean isBlockNeeded(byte[] key, LocatedBlock block) {
-        String table = Keys.decodeName(key, databaseKey.length);
         return !isCommitted(block)
                 || isInRetainedVersion(
-                        block.getBlock().getAddedVersion(),
-                        lineage -> lineage.containsBlock(block)
-                                && findDefinition(table, lineage)
-                                        // Release 0.3.0 accepted staged blocks in the commit that dropped their table.
-                                        .filter(definition -> !definition.getDropped()
-                                                && definition.getFirstBlockId()
-                                                        <= block.getBlock().getId())
-                                        .isPresent());
+                        block.getBlock().getAddedVersion(), lineage -> containsBlock(lineage, key, block));
+    }
+
+    private boolean containsBlock(Lineage lineage, byte[] key, LocatedBlock block) {
+        return lineage.containsBlock(block)
+                && findDefinition(Keys.decodeName(key, databaseKey.length), lineage)
+                        // Release 0.3.0 accepted staged blocks in the commit that dropped their table.
+                        .filter(definition -> !definition.getDropped()
+                                && definition.getFirstBlockId()
+                                        <= block.getBlock().getId())
+                        .isPresent();
+    }
+
+    boolean isVectorNeeded(byte[] key) {
+        long version = Versions.decodeVersion(key);
+        if (retention.isRetained(version)) {
+            return true;
+        }
+        byte[] blockKey = DeletionVectors.decodeBlockKey(key);
+        LocatedBlock block = Blocks.findBlock(view, blockKey);
+        return block != null
+                && isInRetainedVersion(
+                        version,
+                        lineage -> containsBlock(lineage, blockKey, block)
+                                && findVector(blockKey, lineage).getVersion() == version);
+    }
+
+    /**
+     * R62: returns whether a row of a retained block is marked in every retained version that has the block. A vector only grows until
+     * a restore, so the versions that {@link #isInRetainedVersion} tests have the fewest marks.
+     */
+    private boolean holdsExpiredRow(byte[] blockKey) {
+        LocatedBlock block = Blocks.findBlock(view, blockKey);
+        if (block == null) {
+            return false;
+        }
+        long addedVersion = block.getBlock().getAddedVersion();
+        List<Set<Integer>> vectors = new ArrayList<>();
+        boolean hasUnmarkedVersion = isInRetainedVersion(addedVersion, lineage -> {
+            if (!containsBlock(lineage, blockKey, block)) {
+                return false;
+            }
+            DeletionVector vector = findVector(blockKey, lineage);
+            vectors.add(new HashSet<>(vector.getRowsList()));
+            // A copy starts with the marks that its source got during the rewrite. While retained, that source answers
+            // for them.
+            return vector.getVersion() == 0
+                    || (vector.getVersion() == addedVersion && retention.isRetained(addedVersion - 1));
+        });
+        return !hasUnmarkedVersion
+                && !vectors.isEmpty()
+                && vectors.get(0).stream().anyMatch(row -> vectors.stream().allMatch(rows -> rows.contains(row)));
+    }
+
+    private DeletionVector findVector(byte[] blockKey, Lineage lineage) {
+        DeletionVector vector = DeletionVectors.findVector(view, blockKey, lineage);
+        workCount += vector.getRowsCount() / VECTOR_ROWS_PER_WORK;
+        return vector;
     }
 
     boolean isDefinitionNeeded(byte[] key) {

@@ -71,6 +71,10 @@ final class Lineage {
         return database.getRestoreVersion() == 0 ? 0 : spans.size();
     }
 
+    DatabaseEntry getDatabase() {
+        return database;
+    }
+
     long getVersion() {
         return version;
     }

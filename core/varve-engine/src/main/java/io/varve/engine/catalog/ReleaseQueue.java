@@ -105,6 +105,7 @@ public final class ReleaseQueue {
                     Long::sum);
         }
         page.redactedManifests().forEach(manifest -> Versions.putManifest(decision.getBatch(), name, manifest));
+        entry = BlockedErasures.recordPage(decision, name, entry, page);
         boolean isFinished = page.continuation().isEmpty();
         if (isFinished) {
             ErasureQueue.addErasure(decision, name, entry.getFirstPosition());

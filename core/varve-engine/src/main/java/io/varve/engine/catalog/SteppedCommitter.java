@@ -100,6 +100,10 @@ public final class SteppedCommitter {
     private Response runStep(IntFunction<Iterator<JournalEntry>> journal) {
         if (!prepared.getIsJournalVerified()) {
             writeJournal(journal);
+            if (request.getCommit().getChangesList().stream().anyMatch(SteppedCommitter::marksStagedBlock)) {
+                // The last step reads the row counts of those blocks, and a decision does not see its own records.
+                endStep();
+            }
         }
         // The fingerprint omits the digests, so an interrupted commit with other ones may have verified the journal.
         request.getCommit().getChangesList().forEach(this::checkStagedDigest);
@@ -120,18 +124,26 @@ public final class SteppedCommitter {
                 prepared.build());
     }
 
+    private static boolean marksStagedBlock(TableChange change) {
+        return change.getMarksList().stream()
+                .anyMatch(marks ->
+                        marks.hasAddedBlockIndex() && marks.getAddedBlockIndex() < change.getStagedBlockCount());
+    }
+
     private void endStepIfFull() {
         if (decision.isStepFull()) {
-            Databases.putDatabase(decision, request.getDatabase(), database.setPreparedCommit(prepared));
-            throw new IncompleteCommitException();
+            endStep();
         }
+    }
+
+    private void endStep() {
+        Databases.putDatabase(decision, request.getDatabase(), database.setPreparedCommit(prepared));
+        throw new IncompleteCommitException();
     }
 
     private void writeRemovals(TableChange change) {
         PreparedTable.Builder table = getTable(change.getTable());
-        List<Long> blockIds =
-                change.getRemovedBlockIdsList().subList(table.getRemovedBlockCount(), change.getRemovedBlockIdsCount());
-        if (blockIds.isEmpty()) {
+        if (table.getRemovedBlockCount() == change.getRemovedBlockIdsCount()) {
             return;
         }
         IndexView view = decision.getView();
@@ -140,16 +152,17 @@ public final class SteppedCommitter {
         long firstBlockId = requireNonNull(Tables.findHead(view, name, database.build(), tableKey))
                 .getFirstBlockId();
         Lineage lineage = new Lineage(view, name, database.build(), database.getVersion());
-        for (long blockId : blockIds) {
+        while (table.getRemovedBlockCount() < change.getRemovedBlockIdsCount()) {
             endStepIfFull();
             try {
                 Quotas.countRemoval(
                         prepared,
-                        Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId));
+                        Blocks.removeBlock(
+                                decision, change, table.getRemovedBlockCount(), tableKey, firstBlockId, lineage));
             } catch (CacheMissException e) {
                 // A step holds only eight blocks with the largest metadata, so a prefetch in each step would make each
                 // one wait.
-                Blocks.prefetchBlocks(view, tableKey, selectPrefetchIds(change, table.getRemovedBlockCount()));
+                Blocks.prefetchBlocks(view, tableKey, lineage, selectPrefetchIds(change, table.getRemovedBlockCount()));
                 throw e;
             }
             table.setRemovedBlockCount(table.getRemovedBlockCount() + 1);
@@ -300,7 +313,8 @@ public final class SteppedCommitter {
             for (int index = 0; index < change.getRemovedBlockIdsCount(); index++) {
                 stream.putLong(change.getRemovedBlockIds(index));
             }
-            // Each step checks only its own batches.
+            // Each step checks only its own removals and batches.
+            change.getRemovedVectorVersionsList().forEach(stream::putLong);
             if (change.hasFormatCheck()) {
                 stream.putByteArray(change.getFormatCheck().toByteArray());
             }

@@ -111,7 +111,9 @@ public final class UndoneCommits {
             if (!change.getDrop()) {
                 tables.addNames(change.getTable())
                         .addHasAddedBlocks(change.getStagedBlockCount() + change.getAddedBlocksCount() > 0)
-                        .addHasRemovedBlocks(change.getTruncate() || change.getRemovedBlockIdsCount() > 0);
+                        .addHasRemovedBlocks(change.getTruncate()
+                                || change.getRemovedBlockIdsCount() > 0
+                                || change.getMarksCount() > 0);
             }
         }
         return Optional.of(tables.build());
@@ -135,7 +137,9 @@ public final class UndoneCommits {
                 if (!delta.getDropped()) {
                     tables.addNames(delta.getTable())
                             .addHasAddedBlocks(delta.getAddedBlockCount() > 0)
-                            .addHasRemovedBlocks(delta.getTruncated() || delta.getRemovedBlockIdsCount() > 0);
+                            .addHasRemovedBlocks(delta.getTruncated()
+                                    || delta.getRemovedBlockIdsCount() > 0
+                                    || delta.getMarkedRowCount() > 0);
                 }
             }
             return tables.build();

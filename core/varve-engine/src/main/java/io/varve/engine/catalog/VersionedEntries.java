@@ -8,7 +8,7 @@ import io.varve.engine.state.StateFamily;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a family keyed by database, name and inverted version, in which an entry holds until the name's next one. */
+/** Reads a family keyed by database, name (or table and block id) and inverted version, in which an entry holds until the name's next one. */
 final class VersionedEntries {
     private VersionedEntries() {}
 
@@ -20,7 +20,7 @@ final class VersionedEntries {
     static <V extends MessageLite> @Nullable V findEntry(
             IndexView view, StateFamily<V> family, byte[] nameKey, Lineage lineage) {
         for (long version = lineage.getVersion(); version >= 0; version = lineage.findFloor(version)) {
-            Cursor cursor = view.scan(family.family(), encodeKey(nameKey, version), Keys.getPrefixEnd(nameKey));
+            Cursor cursor = view.scan(family.family(), encodeKey(nameKey, version), encodeKey(nameKey, -1));
             if (!cursor.next()) {
                 break;
             }

@@ -68,7 +68,7 @@ public final class RequestMemory {
         long elementCount = request.getCommit().getTablesUnchanged().getTablesCount();
         long extraBytes = estimateUnusedBytes(Requests.getRows(request).size());
         for (TableChange change : Requests.getChanges(request)) {
-            elementCount += 1 + change.getAddedBlocksCount();
+            elementCount += 1 + change.getAddedBlocksCount() + change.getMarksCount();
             for (NewBlock block : change.getAddedBlocksList()) {
                 int contentBytes = block.getUncompressedData().size();
                 // The frame that the node compresses is one more copy.
@@ -79,7 +79,11 @@ public final class RequestMemory {
                                 * estimateUnusedBytes(
                                         (long) frameBytes + block.getData().size());
             }
-            extraBytes += (long) Long.BYTES * change.getRemovedBlockIdsCount();
+            extraBytes +=
+                    (long) Long.BYTES * (change.getRemovedBlockIdsCount() + change.getRemovedVectorVersionsCount());
+            for (int index = 0; index < change.getMarksCount(); index++) {
+                extraBytes += (long) Integer.BYTES * change.getMarks(index).getRowsCount();
+            }
         }
         return estimateBytes(request.getSerializedSize(), elementCount)
                 + extraBytes

@@ -6,6 +6,7 @@ import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.catalog.Blocks;
+import io.varve.engine.catalog.DeletionVectors;
 import io.varve.engine.catalog.LatestTables;
 import io.varve.engine.catalog.PreparedCommits;
 import io.varve.engine.index.Family;
@@ -106,6 +107,7 @@ final class ReferenceCheck {
             case OBJECTS -> checkEntries(family, this::checkObject);
             case TABLE_HEADS -> checkEntries(family, this::checkTable);
             case SEALS -> checkEntries(family, this::checkSeal);
+            case DELETION_VECTORS -> checkEntries(family, this::checkDeletionVector);
             default ->
                 scanner.scanFamily(
                         family,
@@ -314,6 +316,13 @@ final class ReferenceCheck {
                                 "The schema is invalid: " + e.getMessage());
                     }
                 });
+    }
+
+    private CompletableFuture<Void> checkDeletionVector(ShardScanner.Entry entry) {
+        byte[] key = entry.key().toByteArray();
+        return scanner.readSnapshot(view -> DeletionVectors.findDefect(view, key, entry.value()))
+                .thenAccept(defect -> defect.ifPresent(
+                        detail -> report.addFinding(FsckReport.Kind.INVALID, LatestTables.describeTable(key), detail)));
     }
 
     private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {

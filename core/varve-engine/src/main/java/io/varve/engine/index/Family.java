@@ -49,6 +49,10 @@ public enum Family {
     OFFSETS(51, Access.RANGE),
     /** The bounds of the new rows of each upsert or replacement. */
     INSERTIONS(52, Access.RANGE),
+    /** The marked rows of a block, at each version that added to them. */
+    DELETION_VECTORS(53, Access.RANGE),
+    /** The databases whose erasure waits for the rewrite of blocks with marked rows. */
+    BLOCKED_ERASURES(54, Access.RANGE),
     /** The policies of this shard's databases, and a copy of the policy of each name prefix. */
     POLICIES(60, Access.RESIDENT),
     /** The key prefixes to sweep, by due time. */

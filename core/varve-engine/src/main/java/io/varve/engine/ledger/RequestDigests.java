@@ -169,6 +169,10 @@ public final class RequestDigests {
                 stream.putByteArray(change.getInsertion().toByteArray())
                         .putByteArray(change.getNoInsertion().toByteArray());
             }
+            change.getRemovedVectorVersionsList().forEach(stream::putLong);
+            if (change.getRowsUnchanged()) {
+                stream.putString("rows_unchanged");
+            }
             blockSelector
                     .apply(change)
                     .forEach(block -> stream.putByteArray(block.getMetadata().toByteArray()));
@@ -231,5 +235,7 @@ public final class RequestDigests {
         stream.putInt(change.getStagedBlockCount() + change.getAddedBlocksCount());
         change.getRemovedBlockIdsList().forEach(stream::putLong);
         stream.putInt(change.getRemovedBlockIdsCount());
+        // Without marks this adds nothing, so the digests equal those of earlier releases.
+        change.getMarksList().forEach(marks -> stream.putByteArray(marks.toByteArray()));
     }
 }

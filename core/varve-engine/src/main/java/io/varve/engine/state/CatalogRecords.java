@@ -2,6 +2,7 @@ package io.varve.engine.state;
 
 import io.varve.engine.format.BlockDescriptorRecord;
 import io.varve.engine.format.BlockRecord;
+import io.varve.engine.format.DeletionVectorRecord;
 import io.varve.engine.format.LocationRecord;
 import io.varve.engine.format.ManifestRecord;
 import io.varve.engine.format.TableDeltaRecord;
@@ -9,6 +10,7 @@ import io.varve.engine.format.TagRecord;
 import io.varve.protocol.TagIds;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.TableDelta;
@@ -61,6 +63,9 @@ public final class CatalogRecords {
                 .setDropped(message.getDropped())
                 .setMetadataChanged(message.getMetadataChanged())
                 .setInsertedBlockCount(message.getInsertedBlockCount())
+                .addAllMarkedBlockIds(message.getMarkedBlockIdsList())
+                .setMarkedRowCount(message.getMarkedRowCount())
+                .setRowsUnchanged(message.getRowsUnchanged())
                 .build();
     }
 
@@ -75,6 +80,9 @@ public final class CatalogRecords {
                 .setDropped(record.getDropped())
                 .setMetadataChanged(record.getMetadataChanged())
                 .setInsertedBlockCount(record.getInsertedBlockCount())
+                .addAllMarkedBlockIds(record.getMarkedBlockIdsList())
+                .setMarkedRowCount(record.getMarkedRowCount())
+                .setRowsUnchanged(record.getRowsUnchanged())
                 .build();
     }
 
@@ -123,6 +131,24 @@ public final class CatalogRecords {
                 .setMetadata(record.getMetadata());
         if (record.getHeadSize() > 0) {
             message.getHeadBuilder().setSize(record.getHeadSize()).setChecksum(record.getHeadChecksum());
+        }
+        return message.build();
+    }
+
+    public static DeletionVectorRecord toRecord(DeletionVector message) {
+        DeletionVectorRecord.Builder record = DeletionVectorRecord.newBuilder().setVersion(message.getVersion());
+        for (int index = 0; index < message.getRowsCount(); index++) {
+            record.addRowGaps(message.getRows(index) - (index == 0 ? 0 : message.getRows(index - 1)));
+        }
+        return record.build();
+    }
+
+    public static DeletionVector toMessage(DeletionVectorRecord record) {
+        DeletionVector.Builder message = DeletionVector.newBuilder().setVersion(record.getVersion());
+        int row = 0;
+        for (int index = 0; index < record.getRowGapsCount(); index++) {
+            row += record.getRowGaps(index);
+            message.addRows(row);
         }
         return message.build();
     }

@@ -60,7 +60,8 @@ record RowOperations(FlowControl flowControl) {
                         .setVersion(read.getVersion())
                         .setTable(read.getTable())
                         .setBlockId(read.getBlockId())
-                        .setAcceptsSections(true))
+                        .setAcceptsSections(true)
+                        .setAcceptsDeletionVectors(true))
                 .build();
         return blockReader
                 .apply(blockRead)
@@ -85,7 +86,10 @@ record RowOperations(FlowControl flowControl) {
         }
         return runConversion(task, action, () -> {
                     WorkMeter.reserveBytes(stored.getBlock().getUncompressedSize());
-                    return wrapPage(RowCodec.decodeRows(request.getReadRows(), BlockCodec.decompressBlock(stored)));
+                    return wrapPage(RowCodec.decodeRows(
+                            request.getReadRows(),
+                            BlockCodec.decompressBlock(stored),
+                            stored.getBlock().getDeletionVector()));
                 })
                 .whenComplete((response, error) -> reservation.release());
     }

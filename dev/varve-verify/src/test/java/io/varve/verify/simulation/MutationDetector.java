@@ -35,6 +35,7 @@ public final class MutationDetector {
             FinalOutcomeTest.class,
             DelayedRemovalTest.class,
             ReadLeaseTest.class,
+            MarkScenarioTest.class,
             RetentionScenarioTest.class,
             RedactionTest.class);
 

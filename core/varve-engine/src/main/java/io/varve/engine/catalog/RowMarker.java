@@ -1,0 +1,149 @@
+package io.varve.engine.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.protocol.BlockHeader;
+import io.varve.protocol.Limits;
+import io.varve.protocol.v1.DeletionVector;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.RowMarks;
+import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.TableDelta;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Decides the marks of one commit, and the removals of blocks that may have marks (R60).
+ *
+ * <p>Invariant: each row leaves a table at most once, and never returns except by a restore. So a commit marks only unmarked rows of
+ * live blocks, and removes a block only with the vector that its client saw. For example, a compaction reads block 3, an upsert marks
+ * row 7 of it, and the compaction's removal is refused: its copy would bring row 7 back. In the other order the upsert is refused, because
+ * its mark would miss the copy. Two upserts that mark different rows of block 3 both succeed.
+ */
+final class RowMarker {
+    private final Decision decision;
+    private final IndexView view;
+    private final String name;
+
+    /** The version before the commit. */
+    private final Lineage lineage;
+
+    private final boolean isDryRun;
+    private int writtenRowCount;
+
+    /** In a dry run, the commit's staged blocks have no entries yet. */
+    RowMarker(Decision decision, String name, Lineage lineage, boolean isDryRun) {
+        this.decision = decision;
+        this.view = decision.getView();
+        this.name = name;
+        this.lineage = lineage;
+        this.isDryRun = isDryRun;
+    }
+
+    /** Refuses the removal at {@code index} of {@code change} unless the block has the vector that the change names. */
+    static void checkRemoval(IndexView view, byte[] blockKey, Lineage lineage, TableChange change, int index) {
+        long expected = change.getRemovedVectorVersionsCount() == 0 ? 0 : change.getRemovedVectorVersions(index);
+        long actual = DeletionVectors.findVector(view, blockKey, lineage).getVersion();
+        if (actual != expected) {
+            throw Databases.newConflict(
+                    FailureCode.VERSION_CONFLICT,
+                    Keys.decodeName(blockKey, 0),
+                    lineage.getDatabase(),
+                    "the deletion vector of block %d of table '%s' has version %d, and the commit expected %s"
+                            .formatted(
+                                    change.getRemovedBlockIds(index),
+                                    change.getTable(),
+                                    actual,
+                                    expected == 0
+                                            ? "no marked row; 'varve compact --marked-rows' applies them"
+                                            : Long.toUnsignedString(expected)));
+        }
+    }
+
+    /** Records the marks of {@code change} with the next version, and in {@code delta}. The table starts at {@code firstBlockId}. */
+    void markRows(TableChange change, byte[] tableKey, long firstBlockId, TableDelta.Builder delta) {
+        Blocks.prefetchBlocks(
+                view,
+                tableKey,
+                lineage,
+                change.getMarksList().stream()
+                        .map(marks -> getBlockId(marks, delta))
+                        .toList());
+        for (RowMarks marks : change.getMarksList()) {
+            long blockId = getBlockId(marks, delta);
+            byte[] blockKey = Keys.append(tableKey, blockId);
+            List<Integer> rows = marks.getRowsList();
+            if (marks.hasBlockId()) {
+                LocatedBlock block = Blocks.getLiveBlock(view, change.getTable(), blockKey, firstBlockId, lineage);
+                checkRange(change, marks, block.getBlock().getMetadata());
+                rows = mergeRows(change, marks, DeletionVectors.findVector(view, blockKey, lineage));
+                delta.addMarkedBlockIds(blockId).setMarkedRowCount(delta.getMarkedRowCount() + marks.getRowsCount());
+            } else if (marks.getAddedBlockIndex() >= change.getStagedBlockCount()) {
+                int index = marks.getAddedBlockIndex() - change.getStagedBlockCount();
+                checkRange(change, marks, change.getAddedBlocks(index).getMetadata());
+            } else if (!isDryRun) {
+                LocatedBlock staged = requireNonNull(Blocks.findBlock(view, blockKey));
+                checkRange(change, marks, staged.getBlock().getMetadata());
+            }
+            putVector(change, blockKey, rows);
+        }
+    }
+
+    private static long getBlockId(RowMarks marks, TableDelta.Builder delta) {
+        return marks.hasBlockId() ? marks.getBlockId() : delta.getFirstBlockId() + marks.getAddedBlockIndex();
+    }
+
+    private static void checkRange(TableChange change, RowMarks marks, ByteString blockMetadata) {
+        int rowCount = BlockHeader.readRowCount(blockMetadata);
+        int lastRow = marks.getRows(marks.getRowsCount() - 1);
+        if (lastRow >= rowCount) {
+            throw new FailureException(
+                    FailureCode.ROW_NOT_FOUND,
+                    "The commit marks row %d of a block of table '%s' that has %d typed rows"
+                            .formatted(lastRow, change.getTable(), rowCount));
+        }
+    }
+
+    private List<Integer> mergeRows(TableChange change, RowMarks marks, DeletionVector previous) {
+        List<Integer> rows = Stream.concat(previous.getRowsList().stream(), marks.getRowsList().stream())
+                .sorted()
+                .distinct()
+                .toList();
+        if (rows.size() < previous.getRowsCount() + marks.getRowsCount()) {
+            throw newConflict("a row that the commit marks in block %d of table '%s' is already marked"
+                    .formatted(marks.getBlockId(), change.getTable()));
+        }
+        return rows;
+    }
+
+    /** Exceeding a limit is a conflict, because the client's next attempt sees the larger vectors, and rewrites blocks instead. */
+    private void putVector(TableChange change, byte[] blockKey, List<Integer> rows) {
+        writtenRowCount += rows.size();
+        if (rows.size() > Limits.MAX_MARKED_ROWS_PER_BLOCK || writtenRowCount > Limits.MAX_MARKED_ROWS_PER_COMMIT) {
+            throw newConflict(
+                    "block %d of table '%s' would have %d marked rows, and the commit's blocks at least %d; the limits are %d and %d"
+                            .formatted(
+                                    Blocks.decodeBlockId(blockKey),
+                                    change.getTable(),
+                                    rows.size(),
+                                    writtenRowCount,
+                                    Limits.MAX_MARKED_ROWS_PER_BLOCK,
+                                    Limits.MAX_MARKED_ROWS_PER_COMMIT));
+        }
+        long version = lineage.getVersion() + 1;
+        DeletionVectors.VECTORS.put(
+                decision.getBatch(),
+                VersionedEntries.encodeKey(blockKey, version),
+                DeletionVector.newBuilder().setVersion(version).addAllRows(rows).build());
+    }
+
+    private FailureException newConflict(String detail) {
+        return Databases.newConflict(FailureCode.VERSION_CONFLICT, name, lineage.getDatabase(), detail);
+    }
+}

@@ -1,0 +1,90 @@
+package io.varve.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.varve.protocol.RequestValidator.checkLimit;
+
+import io.varve.protocol.v1.RowMarks;
+import io.varve.protocol.v1.TableChange;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The part of {@link RequestValidator} for the fields that concern deletion vectors. */
+final class MarkValidator {
+    private MarkValidator() {}
+
+    static void validateChanges(List<TableChange> changes) {
+        int blockCount = 0;
+        int rowCount = 0;
+        for (TableChange change : changes) {
+            checkArgument(
+                    change.getRemovedVectorVersionsCount() == 0
+                            || change.getRemovedVectorVersionsCount() == change.getRemovedBlockIdsCount(),
+                    "removed_vector_versions has %s entries; expected 0, or %s as removed_block_ids",
+                    change.getRemovedVectorVersionsCount(),
+                    change.getRemovedBlockIdsCount());
+            checkArgument(
+                    !change.getRowsUnchanged()
+                            || !(change.getDrop()
+                                    || change.getTruncate()
+                                    || change.getInsertion().getBlockCount() > 0
+                                    || change.getMarksList().stream().anyMatch(RowMarks::hasBlockId)),
+                    "Table '%s' has rows_unchanged, and is also dropped or truncated, or has an insertion or marks with a block_id",
+                    change.getTable());
+            if (change.getMarksCount() > 0) {
+                blockCount += change.getMarksCount();
+                checkLimit("Marked block count", blockCount, Limits.MAX_MARKED_BLOCKS_PER_COMMIT);
+                rowCount += validateMarks(change);
+            }
+        }
+        checkLimit("Marked row count", rowCount, Limits.MAX_MARKED_ROWS_PER_COMMIT);
+    }
+
+    /** Returns the number of marked rows. */
+    private static int validateMarks(TableChange change) {
+        String table = change.getTable();
+        checkArgument(
+                !change.getDrop() && !change.getTruncate(),
+                "Table '%s' has marks and is also dropped or truncated",
+                table);
+        Set<Long> blockIds = new HashSet<>(change.getRemovedBlockIdsList());
+        Set<Integer> addedIndexes = new HashSet<>();
+        int addedCount = change.getStagedBlockCount() + change.getAddedBlocksCount();
+        int rowCount = 0;
+        for (RowMarks marks : change.getMarksList()) {
+            if (marks.hasBlockId()) {
+                checkArgument(
+                        blockIds.add(marks.getBlockId()),
+                        "Block %s of table '%s' is marked twice, or is also removed",
+                        marks.getBlockId(),
+                        table);
+            } else {
+                checkArgument(
+                        marks.hasAddedBlockIndex()
+                                && Integer.compareUnsigned(marks.getAddedBlockIndex(), addedCount) < 0
+                                && addedIndexes.add(marks.getAddedBlockIndex()),
+                        "Each of the marks of table '%s' needs a block_id, or a distinct added_block_index below %s",
+                        table,
+                        addedCount);
+            }
+            validateRows(table, marks);
+            rowCount += marks.getRowsCount();
+        }
+        return rowCount;
+    }
+
+    private static void validateRows(String table, RowMarks marks) {
+        checkArgument(marks.getRowsCount() > 0, "One of the marks of table '%s' has no rows", table);
+        checkLimit("Marked row count of a block", marks.getRowsCount(), Limits.MAX_MARKED_ROWS_PER_BLOCK);
+        int previous = -1;
+        for (int index = 0; index < marks.getRowsCount(); index++) {
+            checkArgument(
+                    marks.getRows(index) > previous,
+                    "The marks of table '%s' have row %s after %s; expected ascending rows from 0 to 2^31 - 1",
+                    table,
+                    marks.getRows(index),
+                    previous);
+            previous = marks.getRows(index);
+        }
+    }
+}

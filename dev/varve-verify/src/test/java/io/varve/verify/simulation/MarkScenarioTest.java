@@ -1,0 +1,122 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.client.BlockInfo;
+import io.varve.client.CommitBuilder;
+import io.varve.client.Erasure;
+import io.varve.client.ExpiryRule;
+import io.varve.client.NotFoundException;
+import io.varve.client.RejectedException;
+import io.varve.client.Snapshot;
+import io.varve.client.VersionConflictException;
+import io.varve.protocol.BlockHeader;
+import io.varve.protocol.v1.FailureCode;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Deletion vectors (R60 to R62), through the client. */
+final class MarkScenarioTest extends ScenarioTestBase {
+    private static final byte[] METADATA = ByteBuffer.allocate(BlockHeader.BYTES)
+            .putInt(BlockHeader.MARKER)
+            .putInt(4)
+            .array();
+    private static final int ERASURE_SECONDS = 20;
+
+    @Test
+    void rewriteThatMissedAMarkIsRefused() {
+        BlockInfo block = appendBlock();
+        markRow(block, 0);
+
+        assertThatThrownBy(() -> rewriteBlock(block)).isInstanceOf(VersionConflictException.class);
+
+        rewriteBlock(listBlocks().get(0));
+        assertThatThrownBy(() -> markRow(block, 1)).isInstanceOf(NotFoundException.class);
+    }
+
+    @Test
+    void disjointMarksAddUpAndARowIsMarkedOnce() {
+        BlockInfo block = appendBlock();
+        markRow(block, 0);
+        markRow(block, 2);
+
+        assertThatThrownBy(() -> markRow(block, 2)).isInstanceOf(VersionConflictException.class);
+
+        assertThat(listBlocks().get(0).getMarkedRows().stream()).containsExactly(0, 2);
+    }
+
+    @Test
+    void rawReadOfMarkedBlockFails() {
+        BlockInfo block = appendBlock();
+        markRow(block, 0);
+        Snapshot snapshot = await(database.getSnapshotAsync());
+
+        assertThatThrownBy(() -> await(snapshot.readBlockAsync(TABLE, block.getId())))
+                .isInstanceOfSatisfying(
+                        RejectedException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(FailureCode.BLOCK_HAS_MARKED_ROWS));
+        assertThat(await(snapshot.withMarkedBlocks().readBlockAsync(TABLE, block.getId())))
+                .isEqualTo(encodeText("rows"));
+    }
+
+    @Test
+    void marksSurviveTheExpiryOfTheirVersionAndBlockItsErasure() {
+        markRow(appendBlock(), 0);
+        await(newCommit(database, "later").commitAsync());
+        await(database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
+        Erasure erasure = await(database.getErasureAsync());
+
+        runSeconds(ERASURE_SECONDS);
+
+        assertThat(listBlocks().get(0).getMarkedRowCount()).isEqualTo(1);
+        assertThat(await(erasure.isCompleteAsync())).isFalse();
+    }
+
+    @Test
+    void blockedErasureCompletesOnlyAfterTheRewrittenBlockIsDeleted() {
+        markRow(appendBlock(), 0);
+        await(database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
+        Erasure erasure = await(database.getErasureAsync());
+        runSeconds(ERASURE_SECONDS);
+        List<String> packs = listKeys("pack/");
+        assertThat(packs).isNotEmpty();
+
+        rewriteBlock(listBlocks().get(0));
+        await(database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
+        Erasure later = await(database.getErasureAsync());
+        for (int step = 0; !await(erasure.isCompleteAsync()); step++) {
+            assertThat(step).isLessThan(1200);
+            environment.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(await(later.isCompleteAsync())).isTrue();
+        assertThat(listKeys("pack/")).doesNotContainAnyElementsOf(packs);
+    }
+
+    private BlockInfo appendBlock() {
+        await(newAppend().commitAsync());
+        return listBlocks().get(0);
+    }
+
+    private CommitBuilder newAppend() {
+        return database.newCommit().addBlock(TABLE, encodeText("rows"), METADATA);
+    }
+
+    private void markRow(BlockInfo block, int row) {
+        await(database.newCommit()
+                .markRows(TABLE, block.getId(), BitSet.valueOf(new long[] {1L << row}))
+                .commitAsync());
+    }
+
+    private void rewriteBlock(BlockInfo block) {
+        await(newAppend().removeBlock(TABLE, block).commitAsync());
+    }
+
+    private List<BlockInfo> listBlocks() {
+        return await(await(database.getSnapshotAsync()).listBlocks(TABLE).toListAsync());
+    }
+}
