@@ -21,7 +21,7 @@ Streams of 0.3.0 and its peers have no such record, and a zonal stream needs the
 
 ## Test
 
-`ListingDelayTest` now checks the wait. The undone fix completed a failover past 30,000 keys within 1.4 s, at 50 ms a request, which remains the goal. It now takes 3.35 s.
+`ListingDelayTest` now checks the wait. The undone fix completed a failover past 30,000 keys within 1.4 s, at 50 ms a request, which [listing only the tail](../tail-listing.md) meets again.
 
 ## Cost
 

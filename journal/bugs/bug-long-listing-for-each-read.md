@@ -24,3 +24,5 @@ but no swap of its record, and a store that loses the first two of them. A reade
 ## Cost
 
 The same verification took 10 s, in one run at 8,000 commits/s on a shared machine. The first read after a quiet stream resumes takes one more round trip.
+
+The reuse is gone since a walk [lists only the tail](../tail-listing.md).

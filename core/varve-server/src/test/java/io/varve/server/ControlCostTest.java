@@ -57,7 +57,6 @@ class ControlCostTest {
 
     private static void runScenario(int seed, Consumer<StabilityTest> scenario) {
         StabilityTest test = new StabilityTest(seed);
-        test.checksMissedLimit = true;
         test.hasCheapControl = false;
         test.measureCalmCluster();
         scenario.accept(test);

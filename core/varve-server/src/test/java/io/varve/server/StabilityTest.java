@@ -55,9 +55,6 @@ class StabilityTest {
     /** See {@link CpuModel}. */
     boolean hasCheapControl = true;
 
-    /** {@link StabilityLimitsTest} has the limit that its seed misses. */
-    boolean checksMissedLimit;
-
     private FleetLoad load;
 
     private Work calmWork;
@@ -65,7 +62,6 @@ class StabilityTest {
     private long calmEpochCount;
 
     StabilityTest(int seed) {
-        checksMissedLimit = seed != StabilityLimitsTest.SEED;
         cluster = new VirtualCluster(seed, SHARD_COUNT);
         cluster.placementOptions = new PlacementOptions(NODE_COUNT, RATE / 6);
         streams = new StreamObserver(cluster);
@@ -152,11 +148,9 @@ class StabilityTest {
         killed.kill();
         FleetLoad.Phase crash = runLoad("crash", RATE, 3);
         // Without shared reads it is 14. Later, the ranges of blocks add whole segments to the divisor.
-        if (checksMissedLimit) {
-            softly.assertThat(streams.computeMaxReadRatio(killed))
-                    .as("I4: bytes read by the takeover")
-                    .isLessThan(6);
-        }
+        softly.assertThat(streams.computeMaxReadRatio(killed))
+                .as("I4: bytes read by the takeover")
+                .isLessThan(6);
         restartNode(0);
 
         checkRecovery(RECOVERY_SECONDS);

@@ -46,6 +46,9 @@ import reactor.core.scheduler.Schedulers;
 
 /** The Azure Blob Storage adapter. An object is a block blob, and its version token is the ETag. */
 final class AzureObjectStore implements InspectableStore, FingerprintedStore, TokenReader {
+    /** With soft delete or versioning, a listing also scans the deleted blobs under its prefix. */
+    private static final int LIST_TIMEOUT_FACTOR = 3;
+
     private static final int PAGE_SIZE = 1000;
     private static final int MAX_CONCURRENT_DELETES = 32;
 
@@ -145,7 +148,7 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore, To
                                 .byPage()
                                 .take(1, true)
                                 .single(),
-                        requestTimeout,
+                        requestTimeout.multipliedBy(LIST_TIMEOUT_FACTOR),
                         0))
                 .map(this::convertPage)
                 .onErrorMap(failure -> AzureErrors.describeFailure("Azure list of " + prefix, failure))

@@ -43,11 +43,15 @@ final class BucketClient implements AutoCloseable {
 
     /** Sends the request that {@code factory} builds on an event loop, at most once. */
     CompletableFuture<HttpReply> sendRequest(Function<S3Requests, S3Requests.Unsigned> factory) {
-        return sendRequest(false, factory);
+        return sendRequest(RequestKind.OTHER, factory);
     }
 
     CompletableFuture<HttpReply> sendPut(Function<S3Requests, S3Requests.Unsigned> factory) {
-        return sendRequest(true, factory);
+        return sendRequest(RequestKind.PUT, factory);
+    }
+
+    CompletableFuture<HttpReply> sendList(Function<S3Requests, S3Requests.Unsigned> factory) {
+        return sendRequest(RequestKind.LIST, factory);
     }
 
     /** Gives {@code steps} a client whose consecutive requests use one connection. */
@@ -55,11 +59,12 @@ final class BucketClient implements AutoCloseable {
         return transport.leaseConnection(newLease -> steps.apply(new BucketClient(this, newLease)));
     }
 
-    private CompletableFuture<HttpReply> sendRequest(boolean isPut, Function<S3Requests, S3Requests.Unsigned> factory) {
+    private CompletableFuture<HttpReply> sendRequest(
+            RequestKind kind, Function<S3Requests, S3Requests.Unsigned> factory) {
         return signingCredentials
                 .getCredentials()
                 .thenCompose(credentials -> transport.sendRequest(
-                        isPut, lease, () -> signer.signRequest(factory.apply(requests), credentials, usesSessions)))
+                        kind, lease, () -> signer.signRequest(factory.apply(requests), credentials, usesSessions)))
                 .thenApply(response -> {
                     // S3 reports revoked or expired credentials with either status.
                     if (response.status() == 400 || response.status() == 403) {
@@ -72,7 +77,9 @@ final class BucketClient implements AutoCloseable {
     private CompletableFuture<CredentialCache.Lease> createSession() {
         return identity.getCredentials()
                 .thenCompose(credentials -> transport.sendRequest(
-                        false, null, () -> signer.signRequest(requests.createSession(), credentials, false)))
+                        RequestKind.OTHER,
+                        null,
+                        () -> signer.signRequest(requests.createSession(), credentials, false)))
                 .thenApply(response -> new CredentialCache.Lease(
                         S3Responses.parseSession(response), SESSION_RENEWAL_DELAY, SESSION_LIFETIME))
                 .exceptionally(failure -> {

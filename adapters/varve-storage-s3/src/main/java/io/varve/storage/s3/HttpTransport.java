@@ -97,7 +97,7 @@ final class HttpTransport implements AutoCloseable {
 
     /** Sends the request that {@code requestFactory} builds on an event loop, which keeps signing off the caller's thread. */
     CompletableFuture<HttpReply> sendRequest(
-            boolean isPut, @Nullable ConnectionLease lease, Supplier<FullHttpRequest> requestFactory) {
+            RequestKind kind, @Nullable ConnectionLease lease, Supplier<FullHttpRequest> requestFactory) {
         ConnectionPool pool = lease == null ? selectPool() : findPool(lease);
         HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop, lease);
         // An event loop accepts tasks until its shutdown has finished.
@@ -114,13 +114,13 @@ final class HttpTransport implements AutoCloseable {
                 exchange.getReply().whenComplete((result, failure) -> exchanges.remove(exchange));
         try {
             pool.eventLoop.execute(() -> {
-                exchange.startTimeout(requestTimeout);
+                exchange.startTimeout(requestTimeout.multipliedBy(kind.timeoutFactor));
                 HttpConnection leased = lease == null ? null : lease.takeConnection();
                 if (leased != null) {
                     leased.sendRequest(exchange);
                     return;
                 }
-                (isPut ? putLimiter : otherLimiter)
+                (kind == RequestKind.PUT ? putLimiter : otherLimiter)
                         .submitRequest(
                                 exchange.getReply(), () -> pool.eventLoop.execute(() -> pool.startExchange(exchange)));
             });

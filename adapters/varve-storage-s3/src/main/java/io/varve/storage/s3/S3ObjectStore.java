@@ -132,7 +132,7 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
         return describeFailure(
                 "list",
                 prefix,
-                client.sendRequest(requests -> requests.createList(prefix, continuation))
+                client.sendList(requests -> requests.createList(prefix, continuation))
                         .thenApplyAsync(
                                 response -> S3Responses.parseList(response, location.prefix()),
                                 client.getWorkerExecutor()));

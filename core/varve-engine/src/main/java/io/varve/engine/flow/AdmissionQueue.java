@@ -33,6 +33,9 @@ public final class AdmissionQueue {
     /** The longest delay that a burst or a blocker may cause before all new work of its owner is shed. */
     public static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Replaces {@link #MAX_WAIT_NANOS} during a change of leader. The memory pool and the flow's length still bound the backlog. */
+    private static final long MAX_LEADER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** While no turn has waited longer, turns run in arrival order, which saves the lookups by owner. */
     private static final long MAX_UNORDERED_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -51,7 +54,7 @@ public final class AdmissionQueue {
     private static final class Turn {
         final QueuedWork work;
         final Runnable task;
-        final long enqueueNanos;
+        long enqueueNanos;
 
         /** Null unless the turn has waited in a flow. */
         @Nullable
@@ -87,6 +90,9 @@ public final class AdmissionQueue {
         volatile int length;
         volatile long oldestEnqueueNanos;
 
+        /** Whether its blocker is a change of leader, which says nothing about the load. */
+        volatile boolean isAwaitingLeader;
+
         Flow(String owner, QueuedWork.Lane lane) {
             this.owner = owner;
             this.lane = lane;
@@ -102,6 +108,16 @@ public final class AdmissionQueue {
             length = turns.size();
         }
 
+        /** Counts the delays of its turns from {@code nowNanos}. */
+        void endLeaderWait(long nowNanos) {
+            for (Turn turn : turns) {
+                turn.enqueueNanos = nowNanos;
+                turn.work.queueEntryNanos = nowNanos;
+            }
+            oldestEnqueueNanos = nowNanos;
+            isAwaitingLeader = false;
+        }
+
         Turn removeTurn(long nowNanos) {
             Turn turn = turns.remove();
             if (!turns.isEmpty()) {
@@ -114,8 +130,9 @@ public final class AdmissionQueue {
 
         boolean shouldShed(Environment environment) {
             int turnCount = length;
+            long maxWaitNanos = isAwaitingLeader ? MAX_LEADER_WAIT_NANOS : MAX_WAIT_NANOS;
             return turnCount >= MAX_FLOW_LENGTH
-                    || (turnCount > 0 && environment.nanoTime() - oldestEnqueueNanos > MAX_WAIT_NANOS)
+                    || (turnCount > 0 && environment.nanoTime() - oldestEnqueueNanos > maxWaitNanos)
                     || shedder.shouldShed(turnCount, environment::getRandom);
         }
     }
@@ -237,6 +254,7 @@ public final class AdmissionQueue {
         Turn head = flow.turns.peek();
         CompletableFuture<?> blocker = head == null || head.work.isExpired(nowNanos) ? null : head.work.findBlocker();
         if (blocker != null) {
+            flow.isAwaitingLeader = requireNonNull(head).work.isAwaitingLeader();
             blockFlow(readyFlows.remove(), blocker);
         } else if (flow.creditNanos <= 0) {
             // A flow without competitors owes nothing.
@@ -265,6 +283,9 @@ public final class AdmissionQueue {
     private synchronized void unblockFlows(CompletableFuture<?> blocker) {
         for (Flow flow : requireNonNull(flowsByBlocker.remove(blocker))) {
             flow.unblockNanos = environment.nanoTime();
+            if (flow.isAwaitingLeader) {
+                flow.endLeaderWait(flow.unblockNanos);
+            }
             readyFlows.add(flow);
         }
         hasReadyFlow = true;

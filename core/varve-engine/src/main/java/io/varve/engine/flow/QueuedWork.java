@@ -31,6 +31,10 @@ public abstract class QueuedWork implements Executor {
     private final long arrivalNanos;
     private final long timeoutNanos;
     private final String owner;
+
+    /** Written under the queue's lock, before a turn runs. */
+    long queueEntryNanos;
+
     private long chargedBytes;
     private boolean isRunning;
 
@@ -39,6 +43,7 @@ public abstract class QueuedWork implements Executor {
         this.queue = queue;
         this.owner = owner;
         this.arrivalNanos = queue.getEnvironment().nanoTime();
+        this.queueEntryNanos = arrivalNanos;
         this.timeoutNanos = timeoutNanos;
     }
 
@@ -79,6 +84,16 @@ public abstract class QueuedWork implements Executor {
 
     public final long getArrivalNanos() {
         return arrivalNanos;
+    }
+
+    /** Returns when the work arrived, or when its last wait for a leader ended. */
+    protected final long getQueueEntryNanos() {
+        return queueEntryNanos;
+    }
+
+    /** Returns whether the result of {@link #findBlocker} is a change of leader. */
+    protected boolean isAwaitingLeader() {
+        return false;
     }
 
     protected final AdmissionQueue getQueue() {

@@ -41,6 +41,10 @@ public final class LogReplica {
     /** The running takeovers, including abandoned ones. */
     int takeoverCount;
 
+    /** The catch-up of a takeover, until one has used it. */
+    @Nullable
+    CompletableFuture<Void> unusedWalk;
+
     private final ShardLog log;
     private final IndexCache indexCache;
     private final MemoryPool memoryPool;
@@ -72,6 +76,12 @@ public final class LogReplica {
     /** Reads the store until the replica holds every section that is durable now. */
     public CompletableFuture<Void> catchUp() {
         return catchUpBarrier.awaitCheck();
+    }
+
+    void forgetWalk(CompletableFuture<Void> walk) {
+        if (walk == unusedWalk) {
+            unusedWalk = null;
+        }
     }
 
     public Root getRoot() {
@@ -284,6 +294,7 @@ public final class LogReplica {
             return false;
         }
         tail.clear();
+        unusedWalk = null;
         discardIndex();
         lastUpdateNanos = OptionalLong.empty();
         return true;

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Takeover {
     private static final long MEMORY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Longer than the backoff between attempts. An older walk could miss a release, which would cost a needless seal. */
+    private static final long WALK_REUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final ShardLog log;
     private final LogReplica replica;
     private final LogTail tail;
@@ -93,8 +96,21 @@ public final class Takeover {
                 : restart();
     }
 
+    /** If slow listings make each walk outlast its attempt, only the next attempt can use it. */
     private CompletableFuture<Optional<StreamWriter>> restart() {
-        return replica.catchUp().thenCompose(ignored -> endEpoch());
+        CompletableFuture<Void> earlierWalk = replica.unusedWalk;
+        CompletableFuture<Void> walk = earlierWalk == null || earlierWalk.isCompletedExceptionally()
+                ? replica.catchUp()
+                : earlierWalk.thenCompose(ignored -> walker.refreshRoot());
+        replica.unusedWalk = walk;
+        return walk.thenCompose(ignored -> {
+            if (log.store().isClosed()) {
+                log.store().getEventLoop().schedule(WALK_REUSE_NANOS, () -> replica.forgetWalk(walk));
+            } else {
+                replica.forgetWalk(walk);
+            }
+            return endEpoch();
+        });
     }
 
     private CompletableFuture<Optional<StreamWriter>> endEpoch() {

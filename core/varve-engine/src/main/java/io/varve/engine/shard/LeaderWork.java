@@ -49,7 +49,7 @@ final class LeaderWork extends RequestWork {
             reply.complete(role.newNotLeaderResponse());
         } else {
             long nowNanos = leader.getEpoch().getEnvironment().nanoTime();
-            queueMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - getArrivalNanos());
+            queueMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - getQueueEntryNanos());
             timer.recordStart(nowNanos);
             executeIfWitnessed(leader);
         }
@@ -101,6 +101,12 @@ final class LeaderWork extends RequestWork {
     protected @Nullable CompletableFuture<?> findBlocker() {
         Leader current = leader == null ? role.findActiveLeader() : leader;
         return current == null ? role.findTakeover() : current.findBlocker(this);
+    }
+
+    @Override
+    protected boolean isAwaitingLeader() {
+        Leader current = leader == null ? role.findActiveLeader() : leader;
+        return current == null || current.needsRevisionRecord(this);
     }
 
     /** Undoing the steps of a large commit would cost as much as finishing it. */

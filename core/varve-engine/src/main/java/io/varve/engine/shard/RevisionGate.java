@@ -60,7 +60,7 @@ final class RevisionGate {
     }
 
     private CompletableFuture<Boolean> raiseRevision() {
-        return RevisionRecord.recordRoot(log, root, Priority.UNHEDGED);
+        return RevisionRecord.recordRoot(log, root, Priority.CRITICAL);
     }
 
     private void observeWrite(CompletableFuture<Boolean> write) {

@@ -73,10 +73,7 @@ final class SingleStoreSlots implements Slots {
     @Override
     public CompletableFuture<Optional<SegmentFooter>> readSegment(long slot) {
         List<String> keys = StreamLayout.getCopyKeys(streamId, slot);
-        return probeKeys(keys.subList(0, 1), keys.get(0))
-                .thenCompose(segment -> segment.isPresent()
-                        ? CompletableFuture.completedFuture(segment)
-                        : probeKeys(keys.subList(1, keys.size()), keys.get(0)))
+        return readAnyCopy(keys, keys.get(0))
                 .thenCompose(segment -> segment.isPresent()
                         ? CompletableFuture.completedFuture(segment)
                         : readFlag().thenCompose(ignored -> probeKeys(getOverflowKeys(slot), keys.get(0))));
@@ -152,7 +149,15 @@ final class SingleStoreSlots implements Slots {
         return result;
     }
 
-    CompletableFuture<Optional<SegmentFooter>> probeKeys(List<String> keys, String slotKey) {
+    /** Like {@link #probeKeys}, for {@code keys} of which the first usually holds the segment, so that one read suffices (I4). */
+    CompletableFuture<Optional<SegmentFooter>> readAnyCopy(List<String> keys, String slotKey) {
+        return probeKeys(keys.subList(0, 1), slotKey)
+                .thenCompose(segment -> segment.isPresent()
+                        ? CompletableFuture.completedFuture(segment)
+                        : probeKeys(keys.subList(1, keys.size()), slotKey));
+    }
+
+    private CompletableFuture<Optional<SegmentFooter>> probeKeys(List<String> keys, String slotKey) {
         return findSegment(keys, key -> readKey(store, key, slotKey, suffixEstimator));
     }
 

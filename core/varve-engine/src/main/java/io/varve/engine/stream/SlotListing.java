@@ -117,7 +117,7 @@ public final class SlotListing {
                         .map(id -> StreamRecord.readRecord(store, id))
                         .toList()))
                 .thenAccept(records -> records.stream()
-                        .filter(record -> record.durableSlot() > 0)
+                        .filter(StreamRecord::hasDurableSegment)
                         .forEach(record -> listings.computeIfAbsent(record.streamId(), listingFactory)));
     }
 

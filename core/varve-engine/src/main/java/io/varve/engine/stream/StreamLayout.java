@@ -21,7 +21,14 @@ public final class StreamLayout {
     /** A candidate seals all of them, and the writer needs one, once for each stream. */
     public static final int FLAG_KEY_COUNT = 6;
 
-    private static final Pattern SLOT_KEY = Pattern.compile(SLOT_PREFIX + "([0-9a-f]{16})/(\\d{1,18})(?:-\\d{1,2})?");
+    /**
+     * The first slot of a new stream. The keys from here on are nested in {@link SlotDirectories}. Streams of earlier releases start
+     * at 0 and have all keys in one directory. None reaches this slot, so a slot's number alone determines its key.
+     */
+    public static final long FIRST_SLOT = 1_000_000_000_000L;
+
+    private static final Pattern SLOT_KEY =
+            Pattern.compile(SLOT_PREFIX + "([0-9a-f]{16})/(?:t/|b\\d{1,2}/){0,80}(\\d{1,18})(?:-\\d{1,2})?");
     private static final Pattern ZONES_KEY = Pattern.compile(SLOT_PREFIX + "([0-9a-f]{16})/zones");
     private static final Pattern FLAG_KEY = Pattern.compile(RECORD_PREFIX + "([0-9a-f]{16})-overflow(?:-\\d)?");
     private static final Pattern RECORD_KEY = Pattern.compile(RECORD_PREFIX + "([0-9a-f]{16})");
@@ -71,7 +78,19 @@ public final class StreamLayout {
 
     /** Returns the first key of a slot. The checksums of all its copies cover this key, so they have equal bytes. */
     public static String getSlotKey(long streamId, long slot) {
-        return getSlotPrefix(streamId) + slot;
+        return getSlotPrefix(streamId)
+                + (slot < FIRST_SLOT ? "" : SlotDirectories.getDirectory(slot - FIRST_SLOT))
+                + slot;
+    }
+
+    /** Returns disjoint prefixes that cover the keys of all slots from {@code firstSlot} on. */
+    static List<String> listTailPrefixes(long streamId, long firstSlot) {
+        String streamPrefix = getSlotPrefix(streamId);
+        return firstSlot < FIRST_SLOT
+                ? List.of(streamPrefix)
+                : SlotDirectories.listTailPrefixes(firstSlot - FIRST_SLOT).stream()
+                        .map(streamPrefix::concat)
+                        .toList();
     }
 
     public static List<String> getCopyKeys(long streamId, long slot) {

@@ -51,8 +51,9 @@ public record StreamRecord(long streamId, long trimSlot, long durableSlot, long 
 
     /** Creates the record of a stream with a fresh id. */
     static CompletableFuture<StreamRecord> createRecord(StoreClient store, boolean isZonal) {
-        StreamRecord record = new StreamRecord(
-                StreamLayout.createStreamId(store.getEnvironment().getRandom().nextLong(), isZonal), 0, 0, OPEN, "");
+        long streamId =
+                StreamLayout.createStreamId(store.getEnvironment().getRandom().nextLong(), isZonal);
+        StreamRecord record = new StreamRecord(streamId, StreamLayout.FIRST_SLOT, StreamLayout.FIRST_SLOT, OPEN, "");
         return store.createObject(record.getKey(), record.encodeObject(store), Priority.CRITICAL)
                 .thenApply(token -> record.withToken(token.orElseThrow(
                         () -> new CorruptObjectException(record.getKey(), "was created by another writer"))));
@@ -68,6 +69,11 @@ public record StreamRecord(long streamId, long trimSlot, long durableSlot, long 
 
     public boolean hasEnded() {
         return endSlot != OPEN;
+    }
+
+    /** Returns whether the record shows that the writer has confirmed a segment. */
+    boolean hasDurableSegment() {
+        return durableSlot != 0 && durableSlot != StreamLayout.FIRST_SLOT;
     }
 
     /** Returns whether {@code slot} may be deleted (S5, S7). The seal at the end stops a paused writer, so it stays. */

@@ -34,7 +34,7 @@ final class StreamTrimmer {
     private final IntConsumer stallListener;
     private final Map<StreamChannel, Long> releaseNanosByChannel = new HashMap<>();
 
-    private long sweptSlot;
+    private long sweptSlot = StreamLayout.FIRST_SLOT;
     private long idleRoundCount;
     private int roundsUntilListing = ROUNDS_PER_LISTING;
 
@@ -118,7 +118,7 @@ final class StreamTrimmer {
         sweptSlot = confirmed.trimSlot();
         CompletableFuture<Void> deletion = writer.deleteWrittenSlots(sweptSlot);
         roundsUntilListing -= idleRoundCount == 0 ? 1 : 0;
-        if (sweptSlot > 0 && (roundsUntilListing <= 0 || Long.bitCount(idleRoundCount) == 1)) {
+        if (sweptSlot > StreamLayout.FIRST_SLOT && (roundsUntilListing <= 0 || Long.bitCount(idleRoundCount) == 1)) {
             deletion = deletion.thenCompose(ignored ->
                             SlotListing.listStream(store, confirmed.streamId(), Slots.MAX_DELETED_SLOT_COUNT))
                     .thenCompose(listing -> listing.deleteGarbage(confirmed))

@@ -42,7 +42,7 @@ public final class StreamWriter {
     private final Slots slots;
     private final WriteWindow window;
 
-    private volatile long durableSlot;
+    private volatile long durableSlot = StreamLayout.FIRST_SLOT;
     private volatile OptionalLong oldestWriteNanos = OptionalLong.empty();
     private volatile @Nullable String stopReason;
     private volatile boolean isRetired;

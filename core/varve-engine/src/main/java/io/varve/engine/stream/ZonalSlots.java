@@ -35,7 +35,7 @@ final class ZonalSlots implements Slots {
     private final long streamId;
     private final SuffixEstimator suffixEstimator = new SuffixEstimator();
     private @Nullable CompletableFuture<List<Zone>> zonesRead;
-    private long deletedSlot;
+    private long deletedSlot = StreamLayout.FIRST_SLOT;
 
     ZonalSlots(StoreClient store, long streamId) {
         this.store = store;

@@ -43,8 +43,9 @@ final class StreamInvariants {
     private static final class TrueStream {
         final Map<Long, SegmentFooter> segments = new HashMap<>();
         final Multiset<Long> sealedKeysBySlot = HashMultiset.create();
-        StreamFooter record = StreamFooter.getDefaultInstance();
-        long firstEmptySlot;
+        StreamFooter record =
+                StreamFooter.newBuilder().setTrimSlot(StreamLayout.FIRST_SLOT).build();
+        long firstEmptySlot = StreamLayout.FIRST_SLOT;
         int flagSealCount;
 
         // Empty unless the stream is zonal. A zone counts only while it has the stream's marker.

@@ -165,22 +165,22 @@ final class LostSegmentTest extends StreamTestBase {
     }
 
     @Test
-    void readerDoesNotRepeatLongListingOfUnchangedStream() {
-        first.holdCheckpoints();
-        commitBlocks(LONG_LOG_COMMIT_COUNT);
-        first.process.kill();
+    void readerListsOnlyTheTailOfLongStream() {
+        commitAndKillLeader(LONG_LOG_COMMIT_COUNT);
         awaitVersion(reader.startStoreRead(0));
+        addBacklogKeys(30_000, StreamLayout.FIRST_SLOT);
+        Duration latency = Duration.ofMillis(50);
+        reader.connection.setFixedLatency(latency);
 
-        reader.connection.holdRequests("list .*");
         CompletableFuture<Response> read = reader.startStoreRead(0);
-        runSeconds(1);
+        environment.runFor(latency.multipliedBy(3));
 
         assertThat(read)
                 .isCompletedWithValueMatching(response -> response.getSnapshot().getVersion() == LONG_LOG_COMMIT_COUNT);
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 2"})
+    @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 0", "true, 12, 2"})
     void readerOfLongStreamFindsLaterLoss(boolean isRecordHeld, int lostCount, int delaySeconds) {
         readLongStream(isRecordHeld);
         commitBlocks(lostCount);
@@ -193,7 +193,7 @@ final class LostSegmentTest extends StreamTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 2"})
+    @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 0", "true, 12, 2"})
     void readerOfLongStreamFindsLossAfterTheLastCommit(boolean isRecordHeld, int lostSlotCount, int delaySeconds) {
         loseSlotsAfterReadOfLongStream(isRecordHeld, lostSlotCount);
         runSeconds(delaySeconds);
@@ -216,7 +216,7 @@ final class LostSegmentTest extends StreamTestBase {
     @Test
     void failoverCompletesIfItsListingOutlastsOneAttempt() {
         commitAndKillLeader(3);
-        addBacklogKeys(60_000);
+        addBacklogKeys(60_000, StreamLayout.FIRST_SLOT);
         second.connection.setFixedLatency(Duration.ofMillis(400));
 
         for (int attempt = 0; attempt < 5; attempt++) {
@@ -262,8 +262,9 @@ final class LostSegmentTest extends StreamTestBase {
                         request -> request.operation() == Operation.LIST);
     }
 
-    void addBacklogKeys(int keyCount) {
-        String prefix = StreamLayout.getSlotKey(readExtent().getStreamId(), 0);
+    /** Adds keys that a listing of the stream returns, in the directory of {@code slot}. */
+    void addBacklogKeys(int keyCount, long slot) {
+        String prefix = StreamLayout.getSlotKey(readExtent().getStreamId(), slot);
         IntStream.range(0, keyCount)
                 .forEach(index -> objects.putIfAbsent(prefix + "-backlog-" + index, ByteBuffer.allocate(1))
                         .join());
@@ -280,6 +281,11 @@ final class LostSegmentTest extends StreamTestBase {
     }
 
     @Test
+    void standbyFindsSegmentInLaterDirectory() {
+        verifyLossInLongStream(200, 2);
+    }
+
+    @Test
     void fsckFindsIsolatedSegmentsInLongStream() {
         loseSlotsOfLongStream(40, 2);
 
@@ -291,7 +297,7 @@ final class LostSegmentTest extends StreamTestBase {
         first.holdCheckpoints();
         commitBlocks(3);
         first.process.kill();
-        String key = StreamLayout.getSlotKey(readExtent().getStreamId(), 1_000);
+        String key = StreamLayout.getSlotKey(readExtent().getStreamId(), StreamLayout.FIRST_SLOT + 1_000);
         second.takeOver(0);
 
         objects.putIfAbsent(key, ByteBuffer.allocate(1_000)).join();

@@ -68,7 +68,7 @@ final class SingleCopyReadTest extends StreamTestBase {
                 .filter(StreamLayout::isZonal)
                 .findFirst()
                 .orElseThrow();
-        String prefix = StreamLayout.getSlotKey(streamId, 0) + "-backlog-";
+        String prefix = StreamLayout.getSlotKey(streamId, StreamLayout.FIRST_SLOT) + "-backlog-";
         for (int index = 0; index < keyCount; index++) {
             String key = prefix + index;
             zones.getStores()

@@ -1,0 +1,158 @@
+package io.varve.engine.stream;
+
+import io.varve.engine.store.StoreClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the tail of a stream without writing to it. It runs one walk at a time. Confined to the event loop of its view.
+ *
+ * <p>Invariant: a gap counts as the tail only if a record that was read afterwards has not trimmed it (S4), and either a complete
+ * listing shows no evidence beyond it, or a segment has filled it since (S15).
+ *
+ * <p>For example, the store has lost slots 10 and 11, and slot 12 declares them durable. The probes stop at slot 10, but the
+ * listing raises the durable slot to 12. Slot 10 is still empty, so the walk starts again from 12, and the read of slot 10 later
+ * reports the loss.
+ */
+final class TailWalker {
+    private static final int QUIET_BATCH_SIZE = 2;
+
+    /** Covers the writes that a busy leader has in flight. */
+    private static final int BUSY_BATCH_SIZE = 8;
+
+    /** A live writer gives a segment its second copy well within this time. */
+    private static final long SECOND_COPY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private enum State {
+        /** Reads the record, which shows where to list and probe if the tail is not nearby. */
+        LOCATING,
+        /** Lists the tail, and probes slots until one is empty. */
+        PROBING,
+        /** Reads the record, to tell the gap from a trimmed slot. */
+        VALIDATING,
+        /** Waits for the listing, unless a segment fills the gap first. */
+        AWAITING_EVIDENCE,
+        /** The gap is now known to be durable. It was the tail only if its segment has arrived since the probe. */
+        RECHECKING_GAP,
+        /** One zone lists a segment in the gap. Either it gets a second copy, or only a seal can decide the slot (S10). */
+        AWAITING_SECOND_COPY,
+        DONE
+    }
+
+    private final StreamView view;
+    private final boolean isReadOnly;
+    private boolean isNearTail;
+    private boolean isBusy;
+
+    TailWalker(StreamView view, boolean isReadOnly) {
+        this.view = view;
+        this.isReadOnly = isReadOnly;
+    }
+
+    /** Records that the writer has just reported {@code knownSlot} as durable. */
+    void recordReport(long knownSlot) {
+        isBusy |= knownSlot > view.getDurableSlot();
+        isNearTail = true;
+    }
+
+    /** Completes when the view's durable slot is at or after the tail that the stream has now. */
+    CompletableFuture<Void> walkToTail() {
+        Walk walk = new Walk();
+        return walk.run(getInitialState()).whenComplete((ignored, error) -> walk.listingStore.close());
+    }
+
+    private State getInitialState() {
+        return isNearTail ? State.PROBING : State.LOCATING;
+    }
+
+    private final class Walk {
+        final StoreClient listingStore = view.store.newChild(view.store.getEventLoop());
+        final long startSlot = view.getDurableSlot();
+        CompletableFuture<TailListing> listing = new CompletableFuture<>();
+        CompletableFuture<Boolean> isGapFilled = new CompletableFuture<>();
+        long gapSlot;
+        long singleCopySlot = -1;
+
+        CompletableFuture<Void> run(State state) {
+            return state == State.DONE
+                    ? CompletableFuture.completedFuture(null)
+                    : runStep(state).thenCompose(this::run);
+        }
+
+        private CompletableFuture<State> runStep(State state) {
+            return switch (state) {
+                // An ended stream needs no answer from its zones.
+                case LOCATING -> view.refreshRecord().thenApply(read -> view.hasEnded() ? State.DONE : State.PROBING);
+                case PROBING -> probeSlots().thenApply(this::recordGap);
+                case VALIDATING -> view.refreshRecord().thenApply(read -> validateGap());
+                case AWAITING_EVIDENCE ->
+                    isGapFilled.thenCompose(isFilled -> isFilled
+                            ? CompletableFuture.completedFuture(State.DONE)
+                            : listing.thenApply(this::judgeGap));
+                case RECHECKING_GAP ->
+                    view.hasSegment(gapSlot).thenApply(isFilled -> isFilled ? State.DONE : State.PROBING);
+                case AWAITING_SECOND_COPY -> view.hasSegment(gapSlot).thenCompose(this::awaitSecondCopy);
+                case DONE -> throw new IllegalArgumentException("The state " + state + " has no step");
+            };
+        }
+
+        private CompletableFuture<Long> probeSlots() {
+            listing = view.listTail(listingStore);
+            return isNearTail ? probeNearbySlots(isBusy ? BUSY_BATCH_SIZE : QUIET_BATCH_SIZE) : probeListedSlots();
+        }
+
+        /** A probe reads all keys of its slot (I4), so a reader that lags by more than a batch waits for the listing. */
+        private CompletableFuture<Long> probeNearbySlots(int batchSize) {
+            return view.visitBatch(view.slots::probeSlot, batchSize, this::probeListedSlots);
+        }
+
+        private CompletableFuture<Long> probeListedSlots() {
+            return listing.thenCompose(ignored -> {
+                view.prefetchSegments(Math.max(startSlot, view.getTrimSlot()));
+                return view.walkSlots(view.slots::probeSlot, QUIET_BATCH_SIZE);
+            });
+        }
+
+        private State recordGap(long slot) {
+            gapSlot = slot;
+            CompletableFuture<Boolean> isFilled = listing.thenApply(ignored -> false);
+            isGapFilled = isFilled;
+            if (!isFilled.isDone()) {
+                view.hasSegment(slot).thenAccept(hasSegment -> {
+                    if (hasSegment) {
+                        isFilled.complete(true);
+                    }
+                });
+            }
+            return State.VALIDATING;
+        }
+
+        private State validateGap() {
+            isBusy = gapSlot > startSlot + 1;
+            // S4: a gap below the trim position is a deleted segment.
+            isNearTail = view.getTrimSlot() <= gapSlot;
+            if (view.hasEnded()) {
+                return State.DONE;
+            }
+            return isNearTail ? State.AWAITING_EVIDENCE : State.PROBING;
+        }
+
+        private State judgeGap(TailListing listed) {
+            if (view.getDurableSlot() > gapSlot) {
+                return State.RECHECKING_GAP;
+            }
+            return isReadOnly || listed.findHolder(gapSlot).isEmpty() ? State.DONE : State.AWAITING_SECOND_COPY;
+        }
+
+        private CompletableFuture<State> awaitSecondCopy(boolean isConfirmed) {
+            if (isConfirmed) {
+                return CompletableFuture.completedFuture(State.DONE);
+            }
+            if (gapSlot == singleCopySlot) {
+                throw new UndecidedSlotException(StreamLayout.getSlotKey(view.streamId, gapSlot));
+            }
+            singleCopySlot = gapSlot;
+            return view.startDelay(SECOND_COPY_DELAY_NANOS).thenApply(ignored -> State.PROBING);
+        }
+    }
+}
