@@ -120,6 +120,13 @@ public final class NodeCommand implements Callable<Integer> {
     private WritePolicy writePolicy = EngineOptions.DEFAULT.writePolicy();
 
     @Option(
+            names = "--segment-bytes",
+            paramLabel = "BYTES",
+            description =
+                    "The size of a full log segment. Larger ones lower the store's bill and raise the commit latency. Default: 655360.")
+    private int segmentBytes = EngineOptions.DEFAULT.segmentBytes();
+
+    @Option(
             names = "--inline-commit-bytes",
             paramLabel = "BYTES",
             description = "Larger commits upload their blocks before the log write. Default: 1048576.")
@@ -225,6 +232,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .engineOptions(EngineOptions.DEFAULT
                         .withLedgerRetention(ledgerRetention)
                         .withWritePolicy(writePolicy)
+                        .withSegmentBytes(segmentBytes)
                         .withLogStores(logStoreUris)
                         .withInlineCommitBytes(inlineCommitBytes)
                         .withCheckpointInterval(checkpointInterval)

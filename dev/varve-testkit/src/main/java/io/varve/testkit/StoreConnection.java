@@ -5,7 +5,9 @@ import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -96,6 +99,17 @@ public final class StoreConnection implements ObjectStore {
             stored.ifPresent(object -> usage.recordReadBytes(key, object.bytes().remaining()));
             return stored;
         });
+    }
+
+    /** Hooks and faults see it as a read. */
+    @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        usage.readCount++;
+        return store.readObject(this, key, ByteRange.all())
+                .thenApply(stored -> stored.map(object -> new ObjectSummary(
+                        object.token(),
+                        object.objectSize(),
+                        OptionalInt.of(ObjectBody.of(object.bytes()).getChecksum()))));
     }
 
     @Override

@@ -14,16 +14,16 @@ public final class WriteWindow {
     /** Above the time that writes need on a store with ten times its usual latency. */
     private static final long TARGET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final int MAX_GROWTH_FACTOR = 64;
-
     /** A first burst must not fill a slow link for many seconds. On a fast one, the first reply widens the window. */
     private static final int INITIAL_GROWTH_FACTOR = 4;
 
     /** Each write needs a connection. Opening thousands would slow all writes of the node, and so need more still. */
-    private static final int MAX_WRITE_COUNT = 256;
+    private static final int DEFAULT_MAX_WRITE_COUNT = 256;
 
     private final Environment environment;
     private final long minBytes;
+    private final long maxBytes;
+    private final int maxWriteCount;
     private volatile @Nullable CompletableFuture<Void> blocker;
 
     // Guarded by this.
@@ -31,11 +31,18 @@ public final class WriteWindow {
     private long pendingBytes;
     private int pendingCount;
 
-    /** Below {@code minBytes}, a lower load would not make the store faster. */
+    /** Creates a window that only the store's rate limits. */
     public WriteWindow(long minBytes, Environment environment) {
+        this(minBytes, Long.MAX_VALUE, DEFAULT_MAX_WRITE_COUNT, environment);
+    }
+
+    /** Below {@code minBytes}, a lower load would not make the store faster. {@code maxBytes} bounds the memory. */
+    public WriteWindow(long minBytes, long maxBytes, int maxWriteCount, Environment environment) {
         this.environment = environment;
         this.minBytes = minBytes;
-        this.windowBytes = INITIAL_GROWTH_FACTOR * minBytes;
+        this.maxBytes = maxBytes;
+        this.maxWriteCount = maxWriteCount;
+        this.windowBytes = Math.min(maxBytes, INITIAL_GROWTH_FACTOR * minBytes);
     }
 
     /** Counts {@code byteCount} until {@code write} completes. */
@@ -62,7 +69,7 @@ public final class WriteWindow {
     private synchronized long startWrite(long byteCount) {
         pendingBytes += byteCount;
         pendingCount++;
-        if ((pendingBytes >= windowBytes || pendingCount >= MAX_WRITE_COUNT) && blocker == null) {
+        if ((pendingBytes >= windowBytes || pendingCount >= maxWriteCount) && blocker == null) {
             blocker = new CompletableFuture<>();
         }
         return pendingBytes;
@@ -76,11 +83,11 @@ public final class WriteWindow {
         long estimateBytes = (long) ((double) backlogBytes * TARGET_NANOS / Math.max(1, latencyNanos));
         // A write that was on time shows only a lower bound of the store's rate.
         if (latencyNanos > TARGET_NANOS || estimateBytes > windowBytes) {
-            windowBytes = Longs.constrainToRange(estimateBytes, minBytes, MAX_GROWTH_FACTOR * minBytes);
+            windowBytes = Longs.constrainToRange(estimateBytes, minBytes, maxBytes);
         }
 
         // All blocked flows wake together, so there should be room for many of them.
-        if (pendingBytes >= windowBytes || pendingCount > MAX_WRITE_COUNT * 7 / 8) {
+        if (pendingBytes >= windowBytes || pendingCount > maxWriteCount * 7 / 8) {
             return null;
         }
         CompletableFuture<Void> ended = blocker;

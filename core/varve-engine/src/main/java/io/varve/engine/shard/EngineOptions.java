@@ -19,6 +19,7 @@ import java.util.Set;
  * @param checkpointInterval the time between checkpoints of a shard with many new records. Other shards wait longer
  * @param sweepInterval the time between rounds of reclamation
  * @param inlineCommitBytes the most block bytes that one commit may carry in a log segment
+ * @param segmentBytes the size at which a log segment of large blocks is full. One of small blocks is full at half of it
  * @param logStores the URIs of three zonal stores for the log, nearest first, or none to keep it in the main store
  */
 public record EngineOptions(
@@ -28,12 +29,16 @@ public record EngineOptions(
         int inlineCommitBytes,
         IndexOptions index,
         WritePolicy writePolicy,
+        int segmentBytes,
         List<String> logStores) {
     /** A listed slot takes up to 1 KiB, so the listing of a stream stays below an eighth of the heap. */
     private static final long POOL_BYTES_PER_LISTED_SLOT = 4 << 10;
 
     /** Several times the slots that a stream retains while its shards write their checkpoints. */
     private static final int MIN_LISTED_SLOT_COUNT = 4096;
+
+    private static final int MIN_SEGMENT_BYTES = 64 << 10;
+    private static final int MAX_SEGMENT_BYTES = 16 << 20;
 
     public static final EngineOptions DEFAULT = new EngineOptions(
             Duration.ofDays(7),
@@ -42,6 +47,7 @@ public record EngineOptions(
             1 << 20,
             IndexOptions.DEFAULT,
             WritePolicy.HEDGED,
+            StreamOptions.DEFAULT_SEGMENT_BYTES,
             List.of());
 
     public EngineOptions {
@@ -49,6 +55,12 @@ public record EngineOptions(
         checkArgument(checkpointInterval.toMillis() > 0, "Checkpoint interval %s is below 1 ms", checkpointInterval);
         checkArgument(sweepInterval.toMillis() > 0, "Sweep interval %s is below 1 ms", sweepInterval);
         checkArgument(inlineCommitBytes >= 0, "Inline commit size %s is negative", inlineCommitBytes);
+        checkArgument(
+                segmentBytes >= MIN_SEGMENT_BYTES && segmentBytes <= MAX_SEGMENT_BYTES,
+                "Segment size %s is outside the range from %s to %s bytes",
+                segmentBytes,
+                MIN_SEGMENT_BYTES,
+                MAX_SEGMENT_BYTES);
         logStores = List.copyOf(logStores);
         checkArgument(
                 logStores.isEmpty()
@@ -62,6 +74,9 @@ public record EngineOptions(
     StreamOptions toStreamOptions(long memoryPoolBytes) {
         return new StreamOptions(
                 writePolicy,
+                segmentBytes,
+                // The rest of the pool is for the queued requests, the responses and the memory tables.
+                memoryPoolBytes / 4,
                 Collections.min(List.of(checkpointInterval, sweepInterval)),
                 sweepInterval,
                 logStores,
@@ -72,36 +87,83 @@ public record EngineOptions(
 
     public EngineOptions withLedgerRetention(Duration value) {
         return new EngineOptions(
-                value, checkpointInterval, sweepInterval, inlineCommitBytes, index, writePolicy, logStores);
+                value,
+                checkpointInterval,
+                sweepInterval,
+                inlineCommitBytes,
+                index,
+                writePolicy,
+                segmentBytes,
+                logStores);
     }
 
     public EngineOptions withCheckpointInterval(Duration value) {
         return new EngineOptions(
-                ledgerRetention, value, sweepInterval, inlineCommitBytes, index, writePolicy, logStores);
+                ledgerRetention, value, sweepInterval, inlineCommitBytes, index, writePolicy, segmentBytes, logStores);
     }
 
     public EngineOptions withSweepInterval(Duration value) {
         return new EngineOptions(
-                ledgerRetention, checkpointInterval, value, inlineCommitBytes, index, writePolicy, logStores);
+                ledgerRetention,
+                checkpointInterval,
+                value,
+                inlineCommitBytes,
+                index,
+                writePolicy,
+                segmentBytes,
+                logStores);
     }
 
     public EngineOptions withInlineCommitBytes(int value) {
         return new EngineOptions(
-                ledgerRetention, checkpointInterval, sweepInterval, value, index, writePolicy, logStores);
+                ledgerRetention, checkpointInterval, sweepInterval, value, index, writePolicy, segmentBytes, logStores);
     }
 
     public EngineOptions withIndex(IndexOptions value) {
         return new EngineOptions(
-                ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, value, writePolicy, logStores);
+                ledgerRetention,
+                checkpointInterval,
+                sweepInterval,
+                inlineCommitBytes,
+                value,
+                writePolicy,
+                segmentBytes,
+                logStores);
     }
 
     public EngineOptions withLogStores(List<String> value) {
         return new EngineOptions(
-                ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, index, writePolicy, value);
+                ledgerRetention,
+                checkpointInterval,
+                sweepInterval,
+                inlineCommitBytes,
+                index,
+                writePolicy,
+                segmentBytes,
+                value);
+    }
+
+    public EngineOptions withSegmentBytes(int value) {
+        return new EngineOptions(
+                ledgerRetention,
+                checkpointInterval,
+                sweepInterval,
+                inlineCommitBytes,
+                index,
+                writePolicy,
+                value,
+                logStores);
     }
 
     public EngineOptions withWritePolicy(WritePolicy value) {
         return new EngineOptions(
-                ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, index, value, logStores);
+                ledgerRetention,
+                checkpointInterval,
+                sweepInterval,
+                inlineCommitBytes,
+                index,
+                value,
+                segmentBytes,
+                logStores);
     }
 }

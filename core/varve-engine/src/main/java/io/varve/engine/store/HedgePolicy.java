@@ -45,7 +45,6 @@ public final class HedgePolicy {
     /** The share of first read-backs that should miss. Each miss of a bulk write costs a hedge and its bytes. */
     private static final double READ_BACK_MISS_SHARE = 0.21;
 
-    private static final int MAX_READ_BACK_COUNT = 4;
     private static final double MIN_READ_BACK_FACTOR = 0.1;
     private static final double MAX_READ_BACK_FACTOR = 2;
     private static final double READ_BACK_FACTOR_STEP = 0.05;
@@ -60,6 +59,9 @@ public final class HedgePolicy {
     private final Map<Priority, Double> readBackFactors = new EnumMap<>(Priority.class);
 
     private final AtomicLong promptWriteBytes = new AtomicLong();
+
+    /** Whether {@link io.varve.storage.ObjectStore#head} has reported an object without its checksum. */
+    private volatile boolean lacksChecksums;
 
     /** The recent share of overlapping writes that the store refused for that reason. */
     private double conflictRate;
@@ -150,8 +152,16 @@ public final class HedgePolicy {
         return (long) (medianNanos * getReadBackFactor(request.priority()));
     }
 
+    boolean lacksChecksums() {
+        return lacksChecksums;
+    }
+
+    void recordMissingChecksum() {
+        lacksChecksums = true;
+    }
+
     int getReadBackCount(RequestClass request) {
-        int maxCount = request.priority() == Priority.CRITICAL_SEAL ? 1 : MAX_READ_BACK_COUNT;
+        int maxCount = request.priority() == Priority.CRITICAL_SEAL ? 1 : ReadBack.MAX_ROUND_COUNT;
         return (int)
                 Math.round(maxCount * Math.min(budget.getShare(request), budget.getShare(RequestClass.SMALL_READ)));
     }

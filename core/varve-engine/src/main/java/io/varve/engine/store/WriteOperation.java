@@ -1,8 +1,10 @@
 package io.varve.engine.store;
 
+import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
@@ -41,7 +43,6 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     private final ReadBack readBack = new ReadBack(this, this::confirmByRead);
     private final KeyRotation rotation = new KeyRotation(this, this::rotateKey);
     private @Nullable CompletableFuture<Iterator<String>> overflowKeys;
-    private int readBackCount;
 
     WriteOperation(
             StoreClient client,
@@ -123,9 +124,15 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
                         .thenComparingInt(target -> target.sentCount));
     }
 
-    /** Completes the operation if the next key in turn holds its bytes. The result is whether that key has been written. */
+    /** Completes the operation if one of its keys holds its bytes. The result is whether any of them has been written. */
     private CompletableFuture<Boolean> confirmByRead() {
-        return targets.get(readBackCount++ % targets.size()).confirmByRead();
+        // Only seals compete for an object with several keys, and they are smaller. Other competitors can have its
+        // size.
+        boolean usesHead = keys.size() > 1 && !client.getHedgePolicy().lacksChecksums();
+        return Futures.collectResults(targets.stream()
+                        .map(target -> usesHead ? target.confirmByHead() : target.confirmBySuffix())
+                        .toList())
+                .thenApply(results -> results.contains(true));
     }
 
     private final class Target {
@@ -164,7 +171,30 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
             return reply;
         }
 
-        CompletableFuture<Boolean> confirmByRead() {
+        /** The size tells the object from a seal, and the checksum from a gateway's error page. */
+        CompletableFuture<Boolean> confirmByHead() {
+            return client.getStore()
+                    .head(key)
+                    .thenComposeAsync(
+                            summary -> {
+                                if (summary.isEmpty() || isDone()) {
+                                    return CompletableFuture.completedFuture(summary.isPresent());
+                                }
+                                ObjectSummary winner = summary.get();
+                                if (winner.checksum().isEmpty()) {
+                                    client.getHedgePolicy().recordMissingChecksum();
+                                    return confirmBySuffix();
+                                }
+                                if (winner.size() == body.getSize()
+                                        && winner.checksum().getAsInt() == body.getChecksum()) {
+                                    completeWrite(Optional.of(winner.token()));
+                                }
+                                return CompletableFuture.completedFuture(true);
+                            },
+                            client.getEventLoop());
+        }
+
+        CompletableFuture<Boolean> confirmBySuffix() {
             return readSuffix()
                     .thenApplyAsync(
                             stored -> {

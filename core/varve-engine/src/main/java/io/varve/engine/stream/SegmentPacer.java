@@ -21,12 +21,6 @@ final class SegmentPacer {
     /** Dense segments may follow each other sooner, because each commit then bears a small share of their price. */
     private static final long MIN_DENSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** Write latency grows with size, so a full segment is cut at once and written in parallel with the next. */
-    private static final int FULL_SEGMENT_BYTES = 320 << 10;
-
-    /** Few commits share the price of a segment with large blocks. */
-    private static final int FULL_BULK_SEGMENT_BYTES = 512 << 10;
-
     private static final int MAX_IN_FLIGHT_SEGMENTS = 64;
 
     private static final int BULK_BYTES_PER_DECISION = 16 << 10;
@@ -35,6 +29,7 @@ final class SegmentPacer {
     private static final int MEAN_SEGMENT_COUNT = 16;
 
     private final WritePolicy policy;
+    private final int fullBulkBytes;
     private final HedgePolicy hedgePolicy;
     private final ThreadPressure threadPressure;
     private final LongSupplier writeLatencyNanos;
@@ -46,20 +41,24 @@ final class SegmentPacer {
 
     SegmentPacer(
             WritePolicy policy,
+            int fullBulkBytes,
             HedgePolicy hedgePolicy,
             ThreadPressure threadPressure,
             LongSupplier writeLatencyNanos) {
         this.policy = policy;
+        this.fullBulkBytes = fullBulkBytes;
         this.hedgePolicy = hedgePolicy;
         this.threadPressure = threadPressure;
         this.writeLatencyNanos = writeLatencyNanos;
     }
 
-    static boolean isFull(int decisionCount, long segmentBytes) {
-        return segmentBytes
-                >= (segmentBytes > (long) BULK_BYTES_PER_DECISION * decisionCount
-                        ? FULL_BULK_SEGMENT_BYTES
-                        : FULL_SEGMENT_BYTES);
+    /**
+     * Write latency grows with size, so a full segment is cut at once. Many commits share the price of a segment of small blocks, so it
+     * is full sooner. Any thread may call this.
+     */
+    boolean isFull(int decisionCount, long segmentBytes) {
+        boolean isBulk = segmentBytes > (long) BULK_BYTES_PER_DECISION * decisionCount;
+        return segmentBytes >= (isBulk ? fullBulkBytes : fullBulkBytes / 2);
     }
 
     /** Returns whether a segment that is not full may be cut. The write window bounds the full ones. */

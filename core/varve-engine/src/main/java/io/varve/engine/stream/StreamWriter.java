@@ -36,6 +36,9 @@ public final class StreamWriter {
 
     private static final long MIN_WINDOW_BYTES = 1 << 20;
 
+    /** Allows 2 GB/s with the default segments. About half of them only wait for an earlier one, and hold no connection. */
+    private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 512;
+
     private final StoreClient store;
     private final Environment environment;
     private final long streamId;
@@ -65,20 +68,28 @@ public final class StreamWriter {
     private Runnable progressListener = () -> {};
 
     /** Writes the stream {@code streamId}, whose record exists. It closes {@code store} when it stops. */
-    public StreamWriter(StoreClient store, long streamId, WritePolicy policy) {
-        this(store, streamId, policy, store.getHedgePolicy()::getWriteLatencyNanos);
+    public StreamWriter(StoreClient store, long streamId, StreamOptions options) {
+        this(store, streamId, options, store.getHedgePolicy()::getWriteLatencyNanos);
     }
 
     /** {@code writeLatencyNanos} supplies the median latency of a small segment's write. */
-    StreamWriter(StoreClient store, long streamId, WritePolicy policy, LongSupplier writeLatencyNanos) {
+    StreamWriter(StoreClient store, long streamId, StreamOptions options, LongSupplier writeLatencyNanos) {
         this.store = store;
         this.environment = store.getEnvironment();
         this.streamId = streamId;
         this.slots = Slots.open(store, streamId);
-        this.window = new WriteWindow(MIN_WINDOW_BYTES, environment);
+        this.window = new WriteWindow(
+                MIN_WINDOW_BYTES,
+                Math.max(MIN_WINDOW_BYTES, options.maxUnconfirmedBytes()),
+                MAX_UNCONFIRMED_SEGMENT_COUNT,
+                environment);
 
-        this.pacer =
-                new SegmentPacer(policy, store.getHedgePolicy(), environment.getThreadPressure(), writeLatencyNanos);
+        this.pacer = new SegmentPacer(
+                options.writePolicy(),
+                options.segmentBytes(),
+                store.getHedgePolicy(),
+                environment.getThreadPressure(),
+                writeLatencyNanos);
         this.openBarrier = SharedBarrier.newPipelinedBarrier(store, this::checkRecord);
     }
 
@@ -182,7 +193,7 @@ public final class StreamWriter {
     synchronized void recordAppend(int byteCount) {
         openSegment.decisionCount++;
         openSegment.byteCount += byteCount;
-        if (SegmentPacer.isFull(openSegment.decisionCount, openSegment.byteCount)) {
+        if (pacer.isFull(openSegment.decisionCount, openSegment.byteCount)) {
             endOpenSegment();
             store.getEventLoop().execute(this::sendSegments);
         }

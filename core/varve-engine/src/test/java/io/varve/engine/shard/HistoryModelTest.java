@@ -81,6 +81,7 @@ class HistoryModelTest {
                         1 << 20,
                         seed % 2 == 0 ? IndexOptions.TINY : IndexOptions.DEFAULT,
                         WritePolicy.HEDGED,
+                        EngineOptions.DEFAULT.segmentBytes(),
                         List.of()));
         leader = fixture.startLeader();
         models.forEach(this::createDatabase);

@@ -114,6 +114,7 @@ class MigrationTest {
                 1 << 20,
                 new IndexOptions(32, 2048, 2),
                 WritePolicy.HEDGED,
+                EngineOptions.DEFAULT.segmentBytes(),
                 List.of());
         ShardFixture fixture = new ShardFixture(2, options, ShardFixture.readArchive("crashed-0.1.0.zip"));
         ShardFixture.TestNode leader = fixture.startLeader();

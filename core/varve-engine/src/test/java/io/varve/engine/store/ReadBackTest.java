@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectBody;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import io.varve.testkit.InterceptedStore;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,6 +35,8 @@ class ReadBackTest {
     private int keyCount;
     private int writeCount;
     private int readCount;
+    private int headCount;
+    private ObjectSummary summary;
 
     @ParameterizedTest
     @ValueSource(ints = {20, 400})
@@ -106,6 +110,51 @@ class ReadBackTest {
     }
 
     @Test
+    void confirmsAnObjectWithSeveralKeysByItsSizeAndChecksum() {
+        assertThat(createWithSummary(new ObjectSummary("own", 1, getChecksum(BYTES))))
+                .isCompletedWithValue(Optional.of("own"));
+        assertThat(readCount).isZero();
+    }
+
+    @Test
+    void doesNotConfirmAnObjectWithAnotherSizeOrChecksum() {
+        assertThat(createWithSummary(new ObjectSummary("seal", 24, getChecksum(BYTES))))
+                .isNotDone();
+        assertThat(createWithSummary(new ObjectSummary("page", 1, getChecksum(OTHER_BYTES))))
+                .isNotDone();
+    }
+
+    @Test
+    void readsTheBytesFromAStoreThatReportsNoChecksum() {
+        assertThat(createWithSummary(new ObjectSummary("page", 1, OptionalInt.empty())))
+                .isNotDone();
+        headCount = 0;
+        effectMillis = () -> 0;
+        CompletableFuture<Optional<String>> write =
+                client.createAnyObject(() -> List.of("a", "b"), ObjectBody.of(BYTES), Priority.CRITICAL_BULK);
+        environment.runFor(Duration.ofSeconds(1));
+        assertThat(write).isCompletedWithValueMatching(Optional::isPresent);
+        assertThat(headCount).isZero();
+    }
+
+    /** Starts a write that hangs, while each HEAD is answered with {@code reply}. */
+    private CompletableFuture<Optional<String>> createWithSummary(ObjectSummary reply) {
+        trainPolicy(40);
+        summary = reply;
+        effectMillis = () -> HANG_MILLIS;
+        replyMillis = HANG_MILLIS;
+        String key = "key" + keyCount++;
+        CompletableFuture<Optional<String>> write =
+                client.createAnyObject(() -> List.of(key, key + "-1"), ObjectBody.of(BYTES), Priority.CRITICAL_BULK);
+        environment.runFor(Duration.ofSeconds(1));
+        return write;
+    }
+
+    private static OptionalInt getChecksum(ByteBuffer bytes) {
+        return OptionalInt.of(ObjectBody.of(bytes).getChecksum());
+    }
+
+    @Test
     void sendsNoReadsToAFastStore() {
         trainPolicy(3);
 
@@ -136,6 +185,12 @@ class ReadBackTest {
         public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
             readCount++;
             return memory.get(key, range);
+        }
+
+        @Override
+        public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+            headCount++;
+            return CompletableFuture.completedFuture(Optional.of(summary));
         }
 
         @Override

@@ -19,6 +19,7 @@ class SegmentPacerTest {
         StoreClient store = new StoreClient(new MemoryObjectStore(), new ObjectFormat(1), environment);
         SegmentPacer pacer = new SegmentPacer(
                 WritePolicy.HEDGED,
+                StreamOptions.DEFAULT_SEGMENT_BYTES,
                 store.getHedgePolicy(),
                 environment.getThreadPressure(),
                 () -> writeMillis * 1_000_000);
@@ -32,5 +33,15 @@ class SegmentPacerTest {
         }
 
         assertThat((double) intervalNanos / 1e6).isCloseTo(expectedMillis, within(0.2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, 960, false", "16, 1024, true", "255, 510, false", "256, 512, true"})
+    void segmentOfSmallBlocksIsFullAtHalfOfTheConfiguredSize(int decisionCount, long segmentKib, boolean expectsFull) {
+        VirtualEnvironment environment = new VirtualEnvironment(1);
+        StoreClient store = new StoreClient(new MemoryObjectStore(), new ObjectFormat(1), environment);
+        SegmentPacer pacer = new SegmentPacer(
+                WritePolicy.HEDGED, 1 << 20, store.getHedgePolicy(), environment.getThreadPressure(), () -> 0);
+        assertThat(pacer.isFull(decisionCount, segmentKib << 10)).isEqualTo(expectsFull);
     }
 }

@@ -5,7 +5,9 @@ import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import io.varve.testkit.VirtualEnvironment;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +32,8 @@ final class ModelledStore implements ObjectStore {
         INDEPENDENT,
         SLOW_PERIODS,
         OVERLAP_CONFLICTS,
+        /** HEAD reports no checksum, so read-backs use GET. */
+        NO_CHECKSUMS,
         /** A write takes effect in the last tenth of its latency, not at a uniformly distributed instant. */
         LATE_EFFECT
     }
@@ -80,12 +85,27 @@ final class ModelledStore implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        return readObject(Operation.HEAD, key, ByteRange.all())
+                .thenApply(stored -> stored.map(object -> new ObjectSummary(
+                        key,
+                        object.objectSize(),
+                        condition == Condition.NO_CHECKSUMS
+                                ? OptionalInt.empty()
+                                : OptionalInt.of(ObjectBody.of(object.bytes()).getChecksum()))));
+    }
+
+    @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        return readObject(Operation.GET, key, range);
+    }
+
+    private CompletableFuture<Optional<StoredObject>> readObject(Operation operation, String key, ByteRange range) {
         readCount++;
         // Like the simulator, it derives both latencies from the same draws and reads within the shorter one.
         long seed = environment.getRandom().nextLong();
         long absentNanos = sampleNanos(Operation.HEAD, 0, new SplittableRandom(seed));
-        long presentNanos = sampleNanos(Operation.GET, 0, new SplittableRandom(seed));
+        long presentNanos = sampleNanos(operation, 0, new SplittableRandom(seed));
         long effectNanos = environment.getRandom().nextLong(absentNanos + 1);
         CompletableFuture<Optional<StoredObject>> reply = new CompletableFuture<>();
         environment.schedule(effectNanos, () -> {

@@ -6,6 +6,7 @@ import io.varve.engine.log.LogWriter;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.StreamChannel;
+import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.StreamWriter;
 import io.varve.engine.stream.WritePolicy;
 import io.varve.protocol.Requests;
@@ -22,7 +23,7 @@ import org.HdrHistogram.Histogram;
 /**
  * Runs the real log writer and hedge policy in virtual time, which isolates the policy from CPU time and noise.
  *
- * <p>Arguments: POLICY PROFILE MULTIPLIER CONDITION RATE DATABASES SHARDS BLOCK_BYTES [SECONDS]
+ * <p>Arguments: POLICY PROFILE MULTIPLIER CONDITION RATE DATABASES SHARDS BLOCK_BYTES [SECONDS [SEGMENT_BYTES]]
  */
 public final class WritePolicyModel implements LogWriter.Listener {
     private static final ByteString RECORDS = ByteString.copyFrom(new byte[450]);
@@ -46,14 +47,22 @@ public final class WritePolicyModel implements LogWriter.Listener {
                 ModelledStore.Condition.valueOf(arguments[3]),
                 Integer.parseInt(arguments[7]));
         model.startLogs(
-                WritePolicy.valueOf(arguments[0]),
+                new StreamOptions(
+                        WritePolicy.valueOf(arguments[0]),
+                        arguments.length > 9 ? Integer.parseInt(arguments[9]) : StreamOptions.DEFAULT_SEGMENT_BYTES,
+                        Long.MAX_VALUE,
+                        Duration.ZERO,
+                        Duration.ZERO,
+                        List.of(),
+                        0,
+                        false),
                 Double.parseDouble(arguments[4]),
                 Integer.parseInt(arguments[5]),
                 Integer.parseInt(arguments[6]));
         model.printFigures(Duration.ofSeconds(arguments.length > 8 ? Long.parseLong(arguments[8]) : 21));
     }
 
-    private void startLogs(WritePolicy policy, double rate, int databaseCount, int shardCount) {
+    private void startLogs(StreamOptions options, double rate, int databaseCount, int shardCount) {
         double[] weights = new double[shardCount];
         for (int rank = 0; rank < databaseCount; rank++) {
             weights[shardCount >= databaseCount ? rank : Requests.getShard("tenant-" + rank, shardCount)] +=
@@ -62,7 +71,7 @@ public final class WritePolicyModel implements LogWriter.Listener {
         double totalWeight = Arrays.stream(weights).sum();
         List<StreamWriter> streams = IntStream.range(0, NODE_COUNT)
                 .mapToObj(index ->
-                        new StreamWriter(new StoreClient(store, new ObjectFormat(1), environment), index, policy))
+                        new StreamWriter(new StoreClient(store, new ObjectFormat(1), environment), index, options))
                 .toList();
         for (int index = 0; index < shardCount; index++) {
             LogWriter writer = new LogWriter(streams.get(index % NODE_COUNT), index, 1, 0, environment, this);
