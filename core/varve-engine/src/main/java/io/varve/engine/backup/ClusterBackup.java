@@ -1,5 +1,6 @@
 package io.varve.engine.backup;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -118,7 +119,7 @@ final class ClusterBackup {
         // No merge deletes the copies of the index files.
         Index index = new ShardImage(transfer.destination(), transfer.cache(), image.shard, image.snapshot).index;
         ShardSnapshot.Builder snapshot = image.snapshot.toBuilder();
-        return copier.copyIndexFiles()
+        CompletableFuture<CopiedState> state = copier.copyIndexFiles()
                 .thenCompose(ignored -> OpenTransactions.forgetAll(index, snapshot, transfer.destination()))
                 .thenCompose(ignored -> {
                     IndexWriter.getFiles(snapshot.getManifest())
@@ -127,6 +128,14 @@ final class ClusterBackup {
                 })
                 .thenCompose(ignored -> index.read(view -> new CopiedState(
                         transfer, image, snapshot.build(), findPack(view, snapshot.getOpenPackName()), timeNanos)));
+        return SnapshotRetry.recoverMissing(state, missing -> {
+            // An object that has been copied is read only from the destination.
+            checkState(
+                    !verifiedKeys.contains(missing.getKey()),
+                    "The destination has lost the object '%s' during the run; run the command again",
+                    missing.getKey());
+            throw missing;
+        });
     }
 
     private static @Nullable BlockObject findPack(IndexView view, String name) {

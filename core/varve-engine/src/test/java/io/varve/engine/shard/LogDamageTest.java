@@ -112,6 +112,8 @@ class LogDamageTest {
 
     /** Returns the keys that each commit created. */
     private List<List<String>> commitBlocks(ShardFixture.TestNode node) {
+        // A late copy of an earlier segment must not count as a key of the first commit.
+        fixture.environment.runFor(Duration.ofMillis(100));
         List<List<String>> keysByCommit = new ArrayList<>();
         for (int index = 0; index < COMMIT_COUNT; index++) {
             List<String> earlierKeys = listAllKeys();

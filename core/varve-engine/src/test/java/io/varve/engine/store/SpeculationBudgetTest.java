@@ -13,6 +13,7 @@ import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,7 +40,12 @@ class SpeculationBudgetTest {
                                 request.isCreation() && environment.getRandom().nextDouble() < throttledShare);
         measureWritesPerObject();
 
-        assertThat(measureWritesPerObject()).isBetween(minWrites, maxWrites);
+        // Single periods have few throttled writes, and their results have a standard deviation of up to 0.3.
+        assertThat(DoubleStream.generate(this::measureWritesPerObject)
+                        .limit(10)
+                        .average()
+                        .orElseThrow())
+                .isBetween(minWrites, maxWrites);
     }
 
     @Test
