@@ -649,7 +649,7 @@ final class ZonalLogTest extends StreamTestBase {
                 .injectOnce(
                         FaultKind.APPLIED_LATE,
                         Duration.ofSeconds(5),
-                        request -> request.key().contains("marker-"));
+                        request -> request.isCreation() && request.key().contains("marker-"));
         candidate.takeOver(0);
         assertThat(usesSubstitute(candidate)).isTrue();
 
