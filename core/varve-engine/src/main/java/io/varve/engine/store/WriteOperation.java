@@ -43,6 +43,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     private final ReadBack readBack = new ReadBack(this, this::confirmByRead);
     private final KeyRotation rotation = new KeyRotation(this, this::rotateKey);
     private @Nullable CompletableFuture<Iterator<String>> overflowKeys;
+    private int roundCount;
 
     WriteOperation(
             StoreClient client,
@@ -129,7 +130,11 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         // Only seals compete for an object with several keys, and they are smaller. Other competitors can have its
         // size.
         boolean usesHead = keys.size() > 1 && !client.getHedgePolicy().lacksChecksums();
-        return Futures.collectResults(targets.stream()
+        // Under pressure, a round reads one key in turn.
+        List<Target> readTargets = client.getSpeculationBudget().getShare(requestClass) < 1
+                ? List.of(targets.get(roundCount++ % targets.size()))
+                : targets;
+        return Futures.collectResults(readTargets.stream()
                         .map(target -> usesHead ? target.confirmByHead() : target.confirmBySuffix())
                         .toList())
                 .thenApply(results -> results.contains(true));
