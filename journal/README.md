@@ -55,6 +55,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Shortening failovers](failover.md)
 - [Placement and failure detection without a master](placement.md)
 - [Placing shards by load, health and proven capacity](load-placement.md)
+- [Placement that sees links](narrow-links.md)
 - [Telling a silent leader from a slow store](client-failure-detection.md)
 - [One flow controller in the client](client-flow-control.md)
 - [One pool and one fair queue](flow-control.md)

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from varve.v1 import cluster_pb2 as varve_dot_v1_dot_cluster__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/peer.proto\x12\x08varve.v1\x1a\x16varve/v1/cluster.proto\"\xd2\x03\n\x0bPeerRequest\x12\x13\n\x0breceiver_id\x18\x01 \x01(\t\x12\x12\n\tsender_id\x18\x82\x01 \x01(\t\x12 \n\x05probe\x18\x02 \x01(\x0b\x32\x0f.varve.v1.ProbeH\x00\x12\x31\n\x0eindirect_probe\x18\x03 \x01(\x0b\x32\x17.varve.v1.IndirectProbeH\x00\x12\'\n\x06gossip\x18\x04 \x01(\x0b\x32\x15.varve.v1.ViewEntriesH\x00\x12\x31\n\x0estandby_update\x18\x05 \x01(\x0b\x32\x17.varve.v1.StandbyUpdateH\x00\x12\x35\n\x10prepare_handover\x18\x06 \x01(\x0b\x32\x19.varve.v1.PrepareHandoverH\x00\x12\x37\n\x11\x63omplete_handover\x18\x07 \x01(\x0b\x32\x1a.varve.v1.CompleteHandoverH\x00\x12\x14\n\nget_report\x18\x08 \x01(\x08H\x00\x12+\n\x0bmove_shards\x18\t \x01(\x0b\x32\x14.varve.v1.MoveShardsH\x00\x12)\n\ntry_shards\x18< \x01(\x0b\x32\x13.varve.v1.TryShardsH\x00\x42\x0b\n\toperation\"\xaa\x01\n\x0cPeerResponse\x12\x16\n\x0ewrong_receiver\x18\x01 \x01(\x08\x12\x10\n\x08\x61\x63\x63\x65pted\x18\x02 \x01(\x08\x12&\n\x07\x65ntries\x18\x03 \x01(\x0b\x32\x15.varve.v1.ViewEntries\x12\x14\n\x0cready_shards\x18\x05 \x03(\r\x12$\n\x06report\x18\x06 \x01(\x0b\x32\x14.varve.v1.NodeReportJ\x04\x08\x04\x10\x05J\x06\x08\x82\x01\x10\x83\x01\"\xba\x01\n\nNodeReport\x12\x16\n\x0ethread_wait_us\x18\x01 \x01(\r\x12\x16\n\x0estore_write_ms\x18\x02 \x01(\r\x12\x0f\n\x07writing\x18\x03 \x01(\x08\x12\x1b\n\x13\x65xcess_log_stall_ms\x18\x04 \x01(\r\x12\x0c\n\x04warm\x18\x05 \x01(\x08\x12\x0e\n\x06slowed\x18\x06 \x01(\x08\x12\x17\n\x0eunreadable_key\x18\xdc\x01 \x01(\t\x12\x17\n\x0eunwritable_key\x18\xd4\x02 \x01(\t\"F\n\nMoveShards\x12(\n\x06target\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x0e\n\x06shards\x18\x02 \x03(\r\"K\n\tTryShards\x12\x0e\n\x06shards\x18\x01 \x03(\r\x12\x16\n\x0eunreadable_key\x18\x02 \x01(\t\x12\x16\n\x0eunwritable_key\x18\x03 \x01(\t\"P\n\x05Probe\x12\x0f\n\x07hold_ms\x18\x01 \x01(\r\x12\x14\n\x0cview_digests\x18\x02 \x03(\x06\x12 \n\x06sender\x18\x03 \x01(\x0b\x32\x10.varve.v1.Member\"M\n\rIndirectProbe\x12(\n\x06target\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\"X\n\x0bViewEntries\x12!\n\x07members\x18\x01 \x03(\x0b\x32\x10.varve.v1.Member\x12&\n\x07leaders\x18\x02 \x03(\x0b\x32\x15.varve.v1.ShardLeader\"\xb0\x02\n\x06Member\x12&\n\x04node\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x13\n\x0bincarnation\x18\x02 \x01(\x04\x12%\n\x05state\x18\x03 \x01(\x0e\x32\x16.varve.v1.Member.State\x12(\n\x08\x63\x61pacity\x18\x04 \x01(\x0b\x32\x16.varve.v1.NodeCapacity\x12\x10\n\x08revision\x18\x05 \x01(\x04\x12\x0f\n\x07\x65victed\x18\x06 \x01(\x08\x12\x16\n\x0estore_impaired\x18\x07 \x01(\x08\x12\x1c\n\x13reports_store_fault\x18\x98\x02 \x01(\x08\"?\n\x05State\x12\n\n\x06\x41\x43TIVE\x10\x00\x12\x0c\n\x08\x44RAINING\x10\x01\x12\x0f\n\x0bUNREACHABLE\x10\x02\x12\x0b\n\x07REMOVED\x10\x03\")\n\x0cNodeCapacity\x12\x13\n\x0btarget_load\x18\x01 \x01(\rJ\x04\x08\x02\x10\x05\"\x87\x01\n\x0bShardLeader\x12\r\n\x05shard\x18\x01 \x01(\r\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12&\n\x04node\x18\x03 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x10\n\x08revision\x18\x04 \x01(\x04\x12\x0c\n\x04load\x18\x05 \x01(\r\x12\x12\n\nstandby_id\x18\x06 \x01(\t\".\n\rStandbyUpdate\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x0e\n\x06update\x18\x02 \x01(\x0c\"\x94\x01\n\x0fPrepareHandover\x12\x0e\n\x06shards\x18\x04 \x03(\r\x12\x30\n\x06reason\x18\x05 \x01(\x0e\x32 .varve.v1.PrepareHandover.Reason\"3\n\x06Reason\x12\x0f\n\x0bREBALANCING\x10\x00\x12\x0c\n\x08SHUTDOWN\x10\x01\"\x04\x08\x02\x10\x02\"\x04\x08\x03\x10\x03J\x04\x08\x01\x10\x04J\x04\x08\x06\x10\x07\"\x99\x01\n\x10\x43ompleteHandover\x12\x38\n\x06shards\x18\x03 \x03(\x0b\x32(.varve.v1.CompleteHandover.ReleasedShard\x1a?\n\rReleasedShard\x12\r\n\x05shard\x18\x01 \x01(\r\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x10\n\x08\x65nd_slot\x18\x03 \x01(\x04J\x04\x08\x01\x10\x02J\x04\x08\x02\x10\x03\"e\n\nNodeRecord\x12&\n\x04node\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x1d\n\x15heartbeat_interval_ms\x18\x03 \x01(\rB#\n\x14io.varve.protocol.v1B\tPeerProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/peer.proto\x12\x08varve.v1\x1a\x16varve/v1/cluster.proto\"\xd2\x03\n\x0bPeerRequest\x12\x13\n\x0breceiver_id\x18\x01 \x01(\t\x12\x12\n\tsender_id\x18\x82\x01 \x01(\t\x12 \n\x05probe\x18\x02 \x01(\x0b\x32\x0f.varve.v1.ProbeH\x00\x12\x31\n\x0eindirect_probe\x18\x03 \x01(\x0b\x32\x17.varve.v1.IndirectProbeH\x00\x12\'\n\x06gossip\x18\x04 \x01(\x0b\x32\x15.varve.v1.ViewEntriesH\x00\x12\x31\n\x0estandby_update\x18\x05 \x01(\x0b\x32\x17.varve.v1.StandbyUpdateH\x00\x12\x35\n\x10prepare_handover\x18\x06 \x01(\x0b\x32\x19.varve.v1.PrepareHandoverH\x00\x12\x37\n\x11\x63omplete_handover\x18\x07 \x01(\x0b\x32\x1a.varve.v1.CompleteHandoverH\x00\x12\x14\n\nget_report\x18\x08 \x01(\x08H\x00\x12+\n\x0bmove_shards\x18\t \x01(\x0b\x32\x14.varve.v1.MoveShardsH\x00\x12)\n\ntry_shards\x18< \x01(\x0b\x32\x13.varve.v1.TryShardsH\x00\x42\x0b\n\toperation\"\xaa\x01\n\x0cPeerResponse\x12\x16\n\x0ewrong_receiver\x18\x01 \x01(\x08\x12\x10\n\x08\x61\x63\x63\x65pted\x18\x02 \x01(\x08\x12&\n\x07\x65ntries\x18\x03 \x01(\x0b\x32\x15.varve.v1.ViewEntries\x12\x14\n\x0cready_shards\x18\x05 \x03(\r\x12$\n\x06report\x18\x06 \x01(\x0b\x32\x14.varve.v1.NodeReportJ\x04\x08\x04\x10\x05J\x06\x08\x82\x01\x10\x83\x01\"\xf6\x01\n\nNodeReport\x12\x16\n\x0ethread_wait_us\x18\x01 \x01(\r\x12\x16\n\x0estore_write_ms\x18\x02 \x01(\r\x12\x0f\n\x07writing\x18\x03 \x01(\x08\x12\x1b\n\x13\x65xcess_log_stall_ms\x18\x04 \x01(\r\x12\x0c\n\x04warm\x18\x05 \x01(\x08\x12\x0e\n\x06slowed\x18\x06 \x01(\x08\x12\x17\n\x0eunreadable_key\x18\xdc\x01 \x01(\t\x12\x17\n\x0eunwritable_key\x18\xd4\x02 \x01(\t\x12\x17\n\x0elink_saturated\x18\xf0\x01 \x01(\x08\x12!\n\x18written_bytes_per_second\x18\xf1\x01 \x01(\x04\"F\n\nMoveShards\x12(\n\x06target\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x0e\n\x06shards\x18\x02 \x03(\r\"K\n\tTryShards\x12\x0e\n\x06shards\x18\x01 \x03(\r\x12\x16\n\x0eunreadable_key\x18\x02 \x01(\t\x12\x16\n\x0eunwritable_key\x18\x03 \x01(\t\"P\n\x05Probe\x12\x0f\n\x07hold_ms\x18\x01 \x01(\r\x12\x14\n\x0cview_digests\x18\x02 \x03(\x06\x12 \n\x06sender\x18\x03 \x01(\x0b\x32\x10.varve.v1.Member\"M\n\rIndirectProbe\x12(\n\x06target\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\"X\n\x0bViewEntries\x12!\n\x07members\x18\x01 \x03(\x0b\x32\x10.varve.v1.Member\x12&\n\x07leaders\x18\x02 \x03(\x0b\x32\x15.varve.v1.ShardLeader\"\xb0\x02\n\x06Member\x12&\n\x04node\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x13\n\x0bincarnation\x18\x02 \x01(\x04\x12%\n\x05state\x18\x03 \x01(\x0e\x32\x16.varve.v1.Member.State\x12(\n\x08\x63\x61pacity\x18\x04 \x01(\x0b\x32\x16.varve.v1.NodeCapacity\x12\x10\n\x08revision\x18\x05 \x01(\x04\x12\x0f\n\x07\x65victed\x18\x06 \x01(\x08\x12\x16\n\x0estore_impaired\x18\x07 \x01(\x08\x12\x1c\n\x13reports_store_fault\x18\x98\x02 \x01(\x08\"?\n\x05State\x12\n\n\x06\x41\x43TIVE\x10\x00\x12\x0c\n\x08\x44RAINING\x10\x01\x12\x0f\n\x0bUNREACHABLE\x10\x02\x12\x0b\n\x07REMOVED\x10\x03\"n\n\x0cNodeCapacity\x12\x13\n\x0btarget_load\x18\x01 \x01(\r\x12\x1e\n\x15link_bytes_per_second\x18\xf0\x01 \x01(\x04\x12#\n\x1asustained_bytes_per_second\x18\xf1\x01 \x01(\x04J\x04\x08\x02\x10\x05\"\x9b\x01\n\x0bShardLeader\x12\r\n\x05shard\x18\x01 \x01(\r\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12&\n\x04node\x18\x03 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x10\n\x08revision\x18\x04 \x01(\x04\x12\x0c\n\x04load\x18\x05 \x01(\r\x12\x12\n\nstandby_id\x18\x06 \x01(\t\x12\x12\n\tbyte_load\x18\xf0\x01 \x01(\r\".\n\rStandbyUpdate\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x0e\n\x06update\x18\x02 \x01(\x0c\"\x94\x01\n\x0fPrepareHandover\x12\x0e\n\x06shards\x18\x04 \x03(\r\x12\x30\n\x06reason\x18\x05 \x01(\x0e\x32 .varve.v1.PrepareHandover.Reason\"3\n\x06Reason\x12\x0f\n\x0bREBALANCING\x10\x00\x12\x0c\n\x08SHUTDOWN\x10\x01\"\x04\x08\x02\x10\x02\"\x04\x08\x03\x10\x03J\x04\x08\x01\x10\x04J\x04\x08\x06\x10\x07\"\x99\x01\n\x10\x43ompleteHandover\x12\x38\n\x06shards\x18\x03 \x03(\x0b\x32(.varve.v1.CompleteHandover.ReleasedShard\x1a?\n\rReleasedShard\x12\r\n\x05shard\x18\x01 \x01(\r\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x10\n\x08\x65nd_slot\x18\x03 \x01(\x04J\x04\x08\x01\x10\x02J\x04\x08\x02\x10\x03\"e\n\nNodeRecord\x12&\n\x04node\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x1d\n\x15heartbeat_interval_ms\x18\x03 \x01(\rB#\n\x14io.varve.protocol.v1B\tPeerProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -38,35 +38,35 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_PEERRESPONSE']._serialized_start=527
   _globals['_PEERRESPONSE']._serialized_end=697
   _globals['_NODEREPORT']._serialized_start=700
-  _globals['_NODEREPORT']._serialized_end=886
-  _globals['_MOVESHARDS']._serialized_start=888
-  _globals['_MOVESHARDS']._serialized_end=958
-  _globals['_TRYSHARDS']._serialized_start=960
-  _globals['_TRYSHARDS']._serialized_end=1035
-  _globals['_PROBE']._serialized_start=1037
-  _globals['_PROBE']._serialized_end=1117
-  _globals['_INDIRECTPROBE']._serialized_start=1119
-  _globals['_INDIRECTPROBE']._serialized_end=1196
-  _globals['_VIEWENTRIES']._serialized_start=1198
-  _globals['_VIEWENTRIES']._serialized_end=1286
-  _globals['_MEMBER']._serialized_start=1289
-  _globals['_MEMBER']._serialized_end=1593
-  _globals['_MEMBER_STATE']._serialized_start=1530
-  _globals['_MEMBER_STATE']._serialized_end=1593
-  _globals['_NODECAPACITY']._serialized_start=1595
-  _globals['_NODECAPACITY']._serialized_end=1636
-  _globals['_SHARDLEADER']._serialized_start=1639
-  _globals['_SHARDLEADER']._serialized_end=1774
-  _globals['_STANDBYUPDATE']._serialized_start=1776
-  _globals['_STANDBYUPDATE']._serialized_end=1822
-  _globals['_PREPAREHANDOVER']._serialized_start=1825
-  _globals['_PREPAREHANDOVER']._serialized_end=1973
-  _globals['_PREPAREHANDOVER_REASON']._serialized_start=1910
-  _globals['_PREPAREHANDOVER_REASON']._serialized_end=1961
-  _globals['_COMPLETEHANDOVER']._serialized_start=1976
-  _globals['_COMPLETEHANDOVER']._serialized_end=2129
-  _globals['_COMPLETEHANDOVER_RELEASEDSHARD']._serialized_start=2054
-  _globals['_COMPLETEHANDOVER_RELEASEDSHARD']._serialized_end=2117
-  _globals['_NODERECORD']._serialized_start=2131
-  _globals['_NODERECORD']._serialized_end=2232
+  _globals['_NODEREPORT']._serialized_end=946
+  _globals['_MOVESHARDS']._serialized_start=948
+  _globals['_MOVESHARDS']._serialized_end=1018
+  _globals['_TRYSHARDS']._serialized_start=1020
+  _globals['_TRYSHARDS']._serialized_end=1095
+  _globals['_PROBE']._serialized_start=1097
+  _globals['_PROBE']._serialized_end=1177
+  _globals['_INDIRECTPROBE']._serialized_start=1179
+  _globals['_INDIRECTPROBE']._serialized_end=1256
+  _globals['_VIEWENTRIES']._serialized_start=1258
+  _globals['_VIEWENTRIES']._serialized_end=1346
+  _globals['_MEMBER']._serialized_start=1349
+  _globals['_MEMBER']._serialized_end=1653
+  _globals['_MEMBER_STATE']._serialized_start=1590
+  _globals['_MEMBER_STATE']._serialized_end=1653
+  _globals['_NODECAPACITY']._serialized_start=1655
+  _globals['_NODECAPACITY']._serialized_end=1765
+  _globals['_SHARDLEADER']._serialized_start=1768
+  _globals['_SHARDLEADER']._serialized_end=1923
+  _globals['_STANDBYUPDATE']._serialized_start=1925
+  _globals['_STANDBYUPDATE']._serialized_end=1971
+  _globals['_PREPAREHANDOVER']._serialized_start=1974
+  _globals['_PREPAREHANDOVER']._serialized_end=2122
+  _globals['_PREPAREHANDOVER_REASON']._serialized_start=2059
+  _globals['_PREPAREHANDOVER_REASON']._serialized_end=2110
+  _globals['_COMPLETEHANDOVER']._serialized_start=2125
+  _globals['_COMPLETEHANDOVER']._serialized_end=2278
+  _globals['_COMPLETEHANDOVER_RELEASEDSHARD']._serialized_start=2203
+  _globals['_COMPLETEHANDOVER_RELEASEDSHARD']._serialized_end=2266
+  _globals['_NODERECORD']._serialized_start=2280
+  _globals['_NODERECORD']._serialized_end=2381
 # @@protoc_insertion_point(module_scope)

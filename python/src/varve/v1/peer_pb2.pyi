@@ -48,7 +48,7 @@ class PeerResponse(_message.Message):
     def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., ready_shards: _Optional[_Iterable[int]] = ..., report: _Optional[_Union[NodeReport, _Mapping]] = ...) -> None: ...
 
 class NodeReport(_message.Message):
-    __slots__ = ("thread_wait_us", "store_write_ms", "writing", "excess_log_stall_ms", "warm", "slowed", "unreadable_key", "unwritable_key")
+    __slots__ = ("thread_wait_us", "store_write_ms", "writing", "excess_log_stall_ms", "warm", "slowed", "unreadable_key", "unwritable_key", "link_saturated", "written_bytes_per_second")
     THREAD_WAIT_US_FIELD_NUMBER: _ClassVar[int]
     STORE_WRITE_MS_FIELD_NUMBER: _ClassVar[int]
     WRITING_FIELD_NUMBER: _ClassVar[int]
@@ -57,6 +57,8 @@ class NodeReport(_message.Message):
     SLOWED_FIELD_NUMBER: _ClassVar[int]
     UNREADABLE_KEY_FIELD_NUMBER: _ClassVar[int]
     UNWRITABLE_KEY_FIELD_NUMBER: _ClassVar[int]
+    LINK_SATURATED_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     thread_wait_us: int
     store_write_ms: int
     writing: bool
@@ -65,7 +67,9 @@ class NodeReport(_message.Message):
     slowed: bool
     unreadable_key: str
     unwritable_key: str
-    def __init__(self, thread_wait_us: _Optional[int] = ..., store_write_ms: _Optional[int] = ..., writing: bool = ..., excess_log_stall_ms: _Optional[int] = ..., warm: bool = ..., slowed: bool = ..., unreadable_key: _Optional[str] = ..., unwritable_key: _Optional[str] = ...) -> None: ...
+    link_saturated: bool
+    written_bytes_per_second: int
+    def __init__(self, thread_wait_us: _Optional[int] = ..., store_write_ms: _Optional[int] = ..., writing: bool = ..., excess_log_stall_ms: _Optional[int] = ..., warm: bool = ..., slowed: bool = ..., unreadable_key: _Optional[str] = ..., unwritable_key: _Optional[str] = ..., link_saturated: bool = ..., written_bytes_per_second: _Optional[int] = ...) -> None: ...
 
 class MoveShards(_message.Message):
     __slots__ = ("target", "shards")
@@ -142,26 +146,32 @@ class Member(_message.Message):
     def __init__(self, node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., incarnation: _Optional[int] = ..., state: _Optional[_Union[Member.State, str]] = ..., capacity: _Optional[_Union[NodeCapacity, _Mapping]] = ..., revision: _Optional[int] = ..., evicted: bool = ..., store_impaired: bool = ..., reports_store_fault: bool = ...) -> None: ...
 
 class NodeCapacity(_message.Message):
-    __slots__ = ("target_load",)
+    __slots__ = ("target_load", "link_bytes_per_second", "sustained_bytes_per_second")
     TARGET_LOAD_FIELD_NUMBER: _ClassVar[int]
+    LINK_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    SUSTAINED_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     target_load: int
-    def __init__(self, target_load: _Optional[int] = ...) -> None: ...
+    link_bytes_per_second: int
+    sustained_bytes_per_second: int
+    def __init__(self, target_load: _Optional[int] = ..., link_bytes_per_second: _Optional[int] = ..., sustained_bytes_per_second: _Optional[int] = ...) -> None: ...
 
 class ShardLeader(_message.Message):
-    __slots__ = ("shard", "epoch", "node", "revision", "load", "standby_id")
+    __slots__ = ("shard", "epoch", "node", "revision", "load", "standby_id", "byte_load")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     LOAD_FIELD_NUMBER: _ClassVar[int]
     STANDBY_ID_FIELD_NUMBER: _ClassVar[int]
+    BYTE_LOAD_FIELD_NUMBER: _ClassVar[int]
     shard: int
     epoch: int
     node: _cluster_pb2.NodeDescriptor
     revision: int
     load: int
     standby_id: str
-    def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ..., node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., revision: _Optional[int] = ..., load: _Optional[int] = ..., standby_id: _Optional[str] = ...) -> None: ...
+    byte_load: int
+    def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ..., node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., revision: _Optional[int] = ..., load: _Optional[int] = ..., standby_id: _Optional[str] = ..., byte_load: _Optional[int] = ...) -> None: ...
 
 class StandbyUpdate(_message.Message):
     __slots__ = ("shard", "update")

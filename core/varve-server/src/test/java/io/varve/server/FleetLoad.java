@@ -74,6 +74,12 @@ final class FleetLoad {
         return phase;
     }
 
+    long countUncertainOutcomes() {
+        return clients.stream()
+                .mapToLong(client -> client.getCounters().uncertainCount())
+                .sum();
+    }
+
     long awaitPercentile(List<CompletableFuture<Long>> millis, int percent) {
         return (long) Quantiles.percentiles().index(percent).compute(awaitAll(millis));
     }

@@ -28,6 +28,23 @@ class LeaderSetTest {
     }
 
     @Test
+    void sparesLeadWhenTheLeadersCarryLessThanTheirTargetLoad() {
+        VirtualCluster cluster = startCluster(8, 24, 15_000);
+        VirtualLoad load = new VirtualLoad(cluster);
+        for (VirtualProcess process : cluster.processes.values()) {
+            new CpuModel(cluster, process, /* coldSlowdown= */ 1, /* hasCheapControl= */ true).slowdown = 4;
+        }
+
+        load.runFor(Duration.ofSeconds(8));
+        assertThat(findLeaders(cluster)).hasSizeGreaterThan(4);
+
+        load.runFor(Duration.ofSeconds(12));
+        load.clearLatencies();
+        load.runFor(Duration.ofSeconds(2));
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(500);
+    }
+
+    @Test
     void spareReplacesKilledLeader() {
         verifyFailover(6, 12);
     }

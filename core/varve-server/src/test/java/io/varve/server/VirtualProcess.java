@@ -46,6 +46,9 @@ final class VirtualProcess extends SimulatedProcess {
     /** The time that the link to the store needs for each created byte. */
     long linkNanosPerByte;
 
+    /** If set, it replaces {@link #linkNanosPerByte}. */
+    LinkModel link;
+
     private long linkIdleNanos = Long.MIN_VALUE;
 
     VirtualProcess(VirtualCluster cluster, String host) {
@@ -89,6 +92,9 @@ final class VirtualProcess extends SimulatedProcess {
 
     /** Returns how long a creation takes to reach the store. */
     long reserveLink(StoreRequest request) {
+        if (link != null) {
+            return link.egress.addTransfer(request.body().remaining());
+        }
         long nowNanos = getEnvironment().nanoTime();
         linkIdleNanos = Math.max(linkIdleNanos, nowNanos)
                 + linkNanosPerByte * request.body().remaining();

@@ -5,7 +5,6 @@ import io.varve.engine.shard.ShardContext;
 import io.varve.protocol.Transport;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.Member;
-import io.varve.protocol.v1.NodeCapacity;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.Response;
@@ -57,12 +56,12 @@ public final class Coordinator {
     private final ControlLoop loop;
     private final ClusterView view;
     private final Membership membership;
+    private final TimedStore timedStore;
     private final NodeReporter reporter;
     private final NodeReports reports;
     private final Evictor evictor;
     private final Planner planner;
     private final Backoff exclusion;
-    private final NodeCapacity capacity;
     private final ShardControllers controllers;
     private final ShardAnnouncer announcer;
     private final HandoverSender handoverSender;
@@ -102,6 +101,7 @@ public final class Coordinator {
             PlacementOptions options,
             Supplier<CompletableFuture<Void>> warmUp) {
         this.loop = loop;
+        this.timedStore = timedStore;
         nodeId = self.getId();
         minLeaderCount = options.minLeaderCount();
         batchMillis = MIN_BATCH_MILLIS + shardCount / SHARDS_PER_BATCH_MILLI;
@@ -111,13 +111,12 @@ public final class Coordinator {
                 .build();
         view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
-        reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, warmUp);
+        reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, options.targetLoad(), warmUp);
         keyMonitor = timedStore.getKeyMonitor();
         reports = new NodeReports(loop, keyMonitor);
         evictor = new Evictor(loop, view, membership.getHeartbeat(), reports);
         planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);
-        capacity = NodeCapacity.newBuilder().setTargetLoad(options.targetLoad()).build();
         controllers = new ShardControllers(loop, view, membership, dataTransport, context, shardCount);
         announcer = new ShardAnnouncer(loop, view, shardCount);
         handoverSender = new HandoverSender(loop, view, membership);
@@ -193,12 +192,17 @@ public final class Coordinator {
     private void runTick() {
         loop.schedule(TICK_MILLIS, this::runTick);
         List<ShardController> ledShards = controllers.getLedShards();
+        if (isEvicted) {
+            // The delay of its writes was a fault, and says nothing about the links of the other nodes.
+            timedStore.clearLinkMeasurement();
+        }
         reporter.takeSample(
                 controllers.getWriteStallNanos(), placement.isIdle(), ledShards, controllers.isTakingOverFromPeer());
-        announcer.announceLoads(ledShards, placement);
+        announcer.announceLoads(ledShards, placement, reporter.isUnderPressure());
+        ledShards.forEach(controller -> controller.getRoute().setLinkBudget(reporter.getLinkBudget()));
         controllers.checkRoots();
         if (phase != Phase.STOPPED) {
-            view.setOwnCapacity(capacity, reporter.isStoreImpaired());
+            view.setOwnCapacity(reporter.getCapacity(), reporter.isStoreImpaired());
             view.setOwnStoreFault(reporter.hasStoreFault());
         }
         updateState();

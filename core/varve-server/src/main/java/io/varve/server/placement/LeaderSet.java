@@ -15,12 +15,22 @@ final class LeaderSet {
     private static final double SURPLUS_LOAD_FACTOR = 1.3;
 
     private final List<Member> rankedMembers;
+    private final Capacities capacities;
     private final int minLeaderCount;
+    private final int shardCount;
     private final int size;
     private final int retainedCount;
 
     /** {@code activeMembers} are in id order. {@code leaderIds} are the nodes that lead a shard now. */
-    LeaderSet(List<Member> activeMembers, Set<String> leaderIds, long totalLoad, int minLeaderCount) {
+    LeaderSet(
+            List<Member> activeMembers,
+            Set<String> leaderIds,
+            Capacities capacities,
+            long totalLoad,
+            int minLeaderCount,
+            int shardCount) {
+        this.shardCount = shardCount;
+        this.capacities = capacities;
         this.minLeaderCount = minLeaderCount;
         Predicate<Member> isLeading =
                 member -> leaderIds.contains(member.getNode().getId());
@@ -29,12 +39,6 @@ final class LeaderSet {
                 .toList();
         size = Math.max((int) activeMembers.stream().filter(isLeading).count(), countRequiredNodes((double) totalLoad));
         retainedCount = Math.min(size, countRequiredNodes(SURPLUS_LOAD_FACTOR * (double) totalLoad));
-    }
-
-    /** A member that is known only from its record has not announced a target yet. */
-    static int getTargetLoad(Member member) {
-        int load = member.getCapacity().getTargetLoad();
-        return load > 0 ? load : PlacementOptions.MAX_DEFAULT_LOAD;
     }
 
     List<Member> getMembers() {
@@ -55,8 +59,9 @@ final class LeaderSet {
         int count = 0;
         double capacitySum = 0;
         double maxCapacity = 0;
-        while (count < rankedMembers.size() && (count < minLeaderCount || capacitySum - maxCapacity < load)) {
-            double capacity = getTargetLoad(rankedMembers.get(count++));
+        while (count < rankedMembers.size()
+                && (count < minLeaderCount || (capacitySum - maxCapacity < load && count <= shardCount))) {
+            double capacity = capacities.getCapacity(rankedMembers.get(count++));
             capacitySum += capacity;
             maxCapacity = Math.max(maxCapacity, capacity);
         }

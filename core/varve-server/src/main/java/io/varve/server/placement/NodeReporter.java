@@ -1,6 +1,7 @@
 package io.varve.server.placement;
 
 import com.google.common.primitives.Ints;
+import io.varve.protocol.v1.NodeCapacity;
 import io.varve.protocol.v1.NodeReport;
 import io.varve.server.membership.ControlLoop;
 import io.varve.server.membership.Heartbeat;
@@ -8,9 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Measures this node for the planner. Confined to the control loop. */
 final class NodeReporter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeReporter.class);
+
     /** The oldest unconfirmed write of a healthy log is younger, even with large segments. */
     private static final long MAX_HEALTHY_STALL_MILLIS = 400;
 
@@ -19,20 +24,32 @@ final class NodeReporter {
     /** A leader has no time for its warm-up once the load arrives. A short-lived process never needs one. */
     private static final long IDLE_WARM_UP_DELAY_MILLIS = 20_000;
 
+    /** Every announcement reaches every node, so a smaller change of the link's rate is not announced. */
+    private static final double MIN_LINK_RATE_CHANGE = 0.15;
+
     private final ControlLoop loop;
     private final Heartbeat heartbeat;
     private final TimedStore store;
     private final Supplier<CompletableFuture<Void>> warmUp;
     private final DecisionRate decisionRate = new DecisionRate();
+    private LinkMeter.Estimate link;
+    private NodeCapacity capacity;
     private long logStallMillis;
     private boolean isWarm;
 
     /** {@code warmUp} starts the warm-up of the process, unless it has been started. */
-    NodeReporter(ControlLoop loop, Heartbeat heartbeat, TimedStore store, Supplier<CompletableFuture<Void>> warmUp) {
+    NodeReporter(
+            ControlLoop loop,
+            Heartbeat heartbeat,
+            TimedStore store,
+            int targetLoad,
+            Supplier<CompletableFuture<Void>> warmUp) {
         this.loop = loop;
         this.heartbeat = heartbeat;
         this.store = store;
         this.warmUp = warmUp;
+        link = store.updateLinkEstimate();
+        capacity = NodeCapacity.newBuilder().setTargetLoad(targetLoad).build();
     }
 
     /** {@code logStallNanos} is the age of the oldest unconfirmed log write. */
@@ -41,6 +58,7 @@ final class NodeReporter {
         if (logStallMillis > MAX_HEALTHY_STALL_MILLIS) {
             heartbeat.recordStall();
         }
+        updateCapacity();
         if (!isWarm) {
             boolean needsWarmUp =
                     isClusterIdle ? loop.getUptimeMillis() >= IDLE_WARM_UP_DELAY_MILLIS : ledShards.isEmpty();
@@ -55,6 +73,40 @@ final class NodeReporter {
                 isTakingOver);
     }
 
+    private void updateCapacity() {
+        link = store.updateLinkEstimate();
+        if (link.measuredRate() > 0 && capacity.getLinkBytesPerSecond() == 0) {
+            LOGGER.info("The link to the store is saturated at {} MB/s", link.measuredRate() / 1_000_000);
+        }
+        if (hasChanged(capacity.getLinkBytesPerSecond(), link.measuredRate())
+                || hasChanged(capacity.getSustainedBytesPerSecond(), link.sustainedRate())) {
+            capacity = capacity.toBuilder()
+                    .setLinkBytesPerSecond(link.measuredRate())
+                    .setSustainedBytesPerSecond(link.sustainedRate())
+                    .build();
+        }
+    }
+
+    private static boolean hasChanged(long announcedRate, long rate) {
+        return (double) Math.abs(rate - announcedRate) > MIN_LINK_RATE_CHANGE * (double) announcedRate;
+    }
+
+    NodeCapacity getCapacity() {
+        return capacity;
+    }
+
+    /** See {@link io.varve.server.routing.ShardRoute#getLinkBudget}. */
+    long getLinkBudget() {
+        return capacity.getLinkBytesPerSecond() > 0
+                ? (long) Capacities.computeLinkBudget(capacity.getLinkBytesPerSecond())
+                : Long.MAX_VALUE;
+    }
+
+    /** Returns whether this node may serve less than its clients would send. */
+    boolean isUnderPressure() {
+        return loop.getThreadPressure().getLevel() > 0 || link.isSaturated();
+    }
+
     /** Returns whether the log has confirmed nothing for so long that commits fail. */
     boolean isLogStalled() {
         return logStallMillis >= FAILED_LOG_STALL_MILLIS;
@@ -65,9 +117,9 @@ final class NodeReporter {
         return heartbeat.isStoreImpaired() && store.getIdleMillis() >= FAILED_LOG_STALL_MILLIS;
     }
 
-    /** A node that is short of CPU time also confirms writes late, so it needs stronger evidence. */
+    /** A node that is short of CPU time or bandwidth also confirms writes late, so it needs stronger evidence. */
     boolean isStoreImpaired() {
-        return loop.getThreadPressure().getLevel() < 1
+        return (loop.getThreadPressure().getLevel() < 1 && !link.isSaturated())
                 ? isLogStalled() || isStoreUnreachable()
                 : logStallMillis >= Evictor.MAX_IMPAIRMENT_MILLIS;
     }
@@ -87,6 +139,8 @@ final class NodeReporter {
                 .setExcessLogStallMs(Ints.saturatedCast(Math.max(0, logStallMillis - MAX_HEALTHY_STALL_MILLIS)))
                 .setUnreadableKey(store.getKeyMonitor().getUnreadableKey())
                 .setUnwritableKey(store.getKeyMonitor().getUnwritableKey())
+                .setLinkSaturated(link.isSaturated())
+                .setWrittenBytesPerSecond(link.recentRate())
                 .setWarm(isWarm)
                 .setSlowed(decisionRate.isSlowed())
                 .build();

@@ -1,6 +1,5 @@
 package io.varve.server.placement;
 
-import com.google.common.math.Quantiles;
 import io.varve.protocol.runtime.ThreadPressure;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.NodeReport;
@@ -9,11 +8,13 @@ import io.varve.server.membership.ControlLoop;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Polls nodes for their reports, and tracks for how long each has been calm, overloaded or an outlier. Confined to the control loop. */
@@ -29,8 +30,11 @@ final class NodeReports {
     /** A smaller difference is noise, or costs less than a change of leaders. */
     private static final long OUTLIER_MARGIN_MILLIS = 75;
 
+    /** A node with a slow store sends fewer hedges, and so writes less than its peers. */
+    private static final double MIN_PEER_RATE_SHARE = 0.9;
+
     /** Outlasts the backlog of a takeover. */
-    private static final long MIN_RELIEF_DELAY_MILLIS = 3000;
+    static final long MIN_RELIEF_DELAY_MILLIS = 3000;
 
     private static final long MAX_RELIEF_DELAY_MILLIS = 18_000;
 
@@ -57,6 +61,7 @@ final class NodeReports {
         long partialStoreLossMillis;
 
         private NodeReport report = NodeReport.getDefaultInstance();
+        private long hostDelayMillis;
         private long roundTripMillis;
         private long sendMillis = -POLL_INTERVAL_MILLIS;
         private long replyMillis = -MAX_AGE_MILLIS;
@@ -87,21 +92,25 @@ final class NodeReports {
 
         /** Estimates the latency of a commit on this node. */
         long getDelayMillis() {
-            return getHostDelayMillis() + Math.max(report.getStoreWriteMs(), report.getExcessLogStallMs());
+            return hostDelayMillis + Math.max(report.getStoreWriteMs(), report.getExcessLogStallMs());
         }
 
         /** Returns whether it is an outlier even without its store requests. */
         boolean hasSlowHost() {
-            return exceedsPeers(getHostDelayMillis(), Entry::getHostDelayMillis);
+            return isOutlier(hostDelayMillis, hostDelays.getPeerMedian(hostDelayMillis, Integer.MAX_VALUE));
         }
 
-        private long getHostDelayMillis() {
-            return Math.max(roundTripMillis, isPending ? loop.getUptimeMillis() - sendMillis : 0)
+        /** Returns whether its link is full although it carries as much as those of its peers. Its shards would fill any other. */
+        boolean isLimitedByLink() {
+            return report.getLinkSaturated()
+                    && report.getWrittenBytesPerSecond()
+                            >= MIN_PEER_RATE_SHARE
+                                    * (double) writeRates.getPeerMedian(report.getWrittenBytesPerSecond(), 0);
+        }
+
+        private void updateHostDelay() {
+            hostDelayMillis = Math.max(roundTripMillis, isPending ? loop.getUptimeMillis() - sendMillis : 0)
                     + TimeUnit.NANOSECONDS.toMillis(WAITS_PER_COMMIT * getWaitNanos());
-        }
-
-        private boolean exceedsPeers(long delayMillis, ToLongFunction<Entry> measure) {
-            return delayMillis > OUTLIER_FACTOR * findMedian(this, measure, Integer.MAX_VALUE) + OUTLIER_MARGIN_MILLIS;
         }
 
         private long getWaitNanos() {
@@ -160,8 +169,10 @@ final class NodeReports {
         private void classifyNode(long elapsedMillis, long medianWaitNanos, boolean hasLoad) {
             // The few writes of an idle node may all have gone to one slow key.
             long delayMillis = getDelayMillis() - (report.getWriting() ? 0 : report.getStoreWriteMs());
-            boolean isOutlier = hasLoad && isCurrent() && exceedsPeers(delayMillis, Entry::getDelayMillis);
-            boolean isOverloaded = hasLoad && isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS;
+            boolean isOutlier =
+                    hasLoad && isCurrent() && !isLimitedByLink() && isOutlier(delayMillis, getPeerDelayMillis(this));
+            boolean isOverloaded =
+                    hasLoad && isCurrent() && (getWaitNanos() >= ThreadPressure.HIGH_NANOS || isLimitedByLink());
             boolean hasPartialStoreLoss = isCurrent() && (readCheck.isConfirmed() || writeCheck.isConfirmed());
             partialStoreLossMillis = hasPartialStoreLoss ? partialStoreLossMillis + elapsedMillis : 0;
             // On hosts that other programs keep busy, even idle nodes wait.
@@ -169,6 +180,7 @@ final class NodeReports {
                     && !isOutlier
                     && !hasStoreLoss()
                     && !isOverloaded
+                    && !report.getLinkSaturated()
                     && getWaitNanos() <= Math.max(ThreadPressure.LOW_NANOS, medianWaitNanos / 2);
             outlierMillis = isOutlier ? outlierMillis + elapsedMillis : 0;
             overloadedMillis = isOverloaded ? overloadedMillis + elapsedMillis : 0;
@@ -220,6 +232,9 @@ final class NodeReports {
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
     private final Map<String, Entry> entries = new TreeMap<>();
+    private PeerMedians delays = new PeerMedians(LongStream.empty());
+    private PeerMedians hostDelays = delays;
+    private PeerMedians writeRates = delays;
     private long lastUpdateMillis;
 
     NodeReports(ControlLoop loop, UnreadableKeyMonitor keyMonitor) {
@@ -227,24 +242,44 @@ final class NodeReports {
         this.keyMonitor = keyMonitor;
     }
 
+    static boolean isOutlier(long delayMillis, long usualMillis) {
+        return delayMillis > OUTLIER_FACTOR * usualMillis + OUTLIER_MARGIN_MILLIS;
+    }
+
     /** Polls the reporting nodes if that is due. Without {@code isNeeded}, it forgets all nodes. */
     void updateReports(Placement placement, boolean isNeeded) {
-        List<NodeDescriptor> nodes = isNeeded ? placement.getReportingNodes() : List.of();
+        List<NodeDescriptor> nodes = isNeeded ? placement.getReportingNodes(getSpareCount()) : List.of();
         // A check after a pause of this process says nothing about the time in between.
         long elapsedMillis = Math.min(POLL_INTERVAL_MILLIS, loop.getUptimeMillis() - lastUpdateMillis);
         lastUpdateMillis = loop.getUptimeMillis();
         // A leader with a saturated link is suspected and refutes that in turn, which must not erase its history.
+        Set<NodeDescriptor> nodeSet = Set.copyOf(nodes);
         entries.values()
-                .removeIf(entry ->
-                        !nodes.contains(entry.node) && !(isNeeded && placement.getNodeWeight(entry.node.getId()) > 0));
+                .removeIf(entry -> !nodeSet.contains(entry.node)
+                        && !(isNeeded && placement.getNodeWeight(entry.node.getId()) > 0));
         nodes.forEach(node -> entries.computeIfAbsent(node.getId(), id -> new Entry(node)));
         entries.values().forEach(Entry::pollNode);
-        long medianWaitNanos = findMedian(null, Entry::getWaitNanos, 0);
+        entries.values().forEach(Entry::updateHostDelay);
+        delays = collectValues(Entry::getDelayMillis);
+        hostDelays = collectValues(entry -> entry.hostDelayMillis);
+        writeRates = collectValues(entry -> entry.report.getWrittenBytesPerSecond());
+        long medianWaitNanos = collectValues(Entry::getWaitNanos).getMedian();
         entries.values().forEach(entry -> entry.classifyNode(elapsedMillis, medianWaitNanos, !placement.isIdle()));
         long overloadedCount = entries.values().stream()
                 .filter(entry -> entry.overloadedMillis > 0)
                 .count();
         entries.values().forEach(entry -> entry.recordOverloadedCount(overloadedCount));
+    }
+
+    long countSaturatedNodes(long minMillis) {
+        return entries.values().stream()
+                .filter(entry -> entry.saturatedMillis >= minMillis)
+                .count();
+    }
+
+    /** Returns how many spares are polled, which are those that may join the leaders at once if most of those are saturated. */
+    int getSpareCount() {
+        return (int) Math.max(1, countSaturatedNodes(1) / 2);
     }
 
     Collection<Entry> getEntries() {
@@ -258,14 +293,11 @@ final class NodeReports {
 
     /** Returns the median delay of the nodes other than {@code entry}. */
     long getPeerDelayMillis(Entry entry) {
-        return findMedian(entry, Entry::getDelayMillis, Integer.MAX_VALUE);
+        return delays.getPeerMedian(entry.getDelayMillis(), Integer.MAX_VALUE);
     }
 
-    private long findMedian(@Nullable Entry excluded, ToLongFunction<Entry> measure, long defaultValue) {
-        long[] values = entries.values().stream()
-                .filter(entry -> entry.isCurrent() && !entry.equals(excluded))
-                .mapToLong(measure)
-                .toArray();
-        return values.length == 0 ? defaultValue : (long) Quantiles.median().compute(values);
+    private PeerMedians collectValues(ToLongFunction<Entry> measure) {
+        return new PeerMedians(
+                entries.values().stream().filter(Entry::isCurrent).mapToLong(measure));
     }
 }

@@ -33,14 +33,16 @@ final class Placement {
 
     private final List<Member> members;
     private final List<ShardLeader> leaders;
-    private final Map<String, NodeDescriptor> activeNodes = new HashMap<>();
+    private final Map<String, Member> activeMembersById = new HashMap<>();
     private final Map<String, Long> nodeWeights = new HashMap<>();
     private final Set<String> faultyIds;
+    private final Capacities capacities;
     private final LeaderSet leaderSet;
     private final Map<String, Member> setMembers = new TreeMap<>();
     private final List<NodeDescriptor> setNodes;
     private final long totalLoad;
     private final long totalWeight;
+    private final double meanUtilization;
 
     private final Supplier<Map<Integer, NodeDescriptor>> moves = Suppliers.memoize(this::planMoves);
 
@@ -51,7 +53,7 @@ final class Placement {
         List<Member> activeMembers = members.stream()
                 .filter(member -> member.getState() == Member.State.ACTIVE)
                 .toList();
-        activeMembers.forEach(member -> activeNodes.put(member.getNode().getId(), member.getNode()));
+        activeMembers.forEach(member -> activeMembersById.put(member.getNode().getId(), member));
         leaders.forEach(leader -> nodeWeights.merge(leader.getNode().getId(), getWeight(leader), Long::sum));
         faultyIds = members.stream()
                 .filter(Member::getReportsStoreFault)
@@ -59,9 +61,15 @@ final class Placement {
                 .collect(Collectors.toSet());
         totalLoad = leaders.stream().mapToLong(ShardLeader::getLoad).sum();
         totalWeight = nodeWeights.values().stream().mapToLong(Long::longValue).sum();
-        leaderSet = new LeaderSet(activeMembers, nodeWeights.keySet(), totalLoad, minLeaderCount);
+        capacities = new Capacities(members, leaders, nodeWeights.keySet());
+        leaderSet = new LeaderSet(
+                activeMembers, nodeWeights.keySet(), capacities, totalLoad, minLeaderCount, leaders.size());
         leaderSet.getMembers().forEach(member -> setMembers.put(member.getNode().getId(), member));
         setNodes = setMembers.values().stream().map(Member::getNode).toList();
+        meanUtilization = (double) totalWeight
+                / setMembers.values().stream()
+                        .mapToDouble(capacities::getCapacity)
+                        .sum();
     }
 
     /** A shard's weight is its load, but at least this, because even an idle shard takes memory and may become busy. */
@@ -73,16 +81,27 @@ final class Placement {
         return nodeWeights.getOrDefault(nodeId, 0L);
     }
 
+    /** Returns the load that a node should carry at most, which is 0 unless it is active. */
+    double getCapacity(String nodeId) {
+        Member member = activeMembersById.get(nodeId);
+        return member == null ? 0 : capacities.getCapacity(member);
+    }
+
+    private Optional<NodeDescriptor> findActiveNode(String nodeId) {
+        return Optional.ofNullable(activeMembersById.get(nodeId)).map(Member::getNode);
+    }
+
+    List<ShardLeader> getShards() {
+        return leaders;
+    }
+
     LeaderSet getLeaderSet() {
         return leaderSet;
     }
 
     /** Returns 0 for the planner, 1 for the node that judges the planner, and otherwise -1. The leader of shard 0 plans, if it is active. */
     int getPlannerRank(String nodeId) {
-        return Stream.concat(
-                        Stream.ofNullable(
-                                activeNodes.get(leaders.get(0).getNode().getId())),
-                        getReportingNodes().stream())
+        return Stream.concat(findActiveNode(leaders.get(0).getNode().getId()).stream(), getReportingNodes(1).stream())
                 .map(NodeDescriptor::getId)
                 .distinct()
                 .limit(2)
@@ -90,13 +109,19 @@ final class Placement {
                 .indexOf(nodeId);
     }
 
+    /** Returns the weight of all shards, as a share of the capacity of the leader set. */
+    double getMeanUtilization() {
+        return meanUtilization;
+    }
+
     long getMeanLoad() {
         return totalLoad / Math.max(1, setMembers.size());
     }
 
-    /** Returns the leader set and its first spare. */
-    List<NodeDescriptor> getReportingNodes() {
-        return Stream.concat(setNodes.stream(), streamSpares().limit(1)).toList();
+    /** Returns the leader set and its first spares. */
+    List<NodeDescriptor> getReportingNodes(int spareCount) {
+        return Stream.concat(setNodes.stream(), streamSpares().limit(spareCount))
+                .toList();
     }
 
     List<Member> getImpairedLeaders() {
@@ -151,7 +176,7 @@ final class Placement {
                         .mapToObj(offset -> setNodes.get((shard + offset) % setNodes.size()))
                 : setNodes.stream().collect(Comparators.least(CANDIDATE_COUNT + 1, compareByHash(shard))).stream();
         return Streams.concat(
-                        Stream.ofNullable(activeNodes.get(leader.getStandbyId())),
+                        findActiveNode(leader.getStandbyId()).stream(),
                         successors,
                         streamSpares().limit(CANDIDATE_COUNT))
                 .filter(node -> !node.getId().equals(leader.getNode().getId()))
@@ -161,7 +186,7 @@ final class Placement {
     }
 
     Optional<NodeDescriptor> findStandby(int shard) {
-        return Optional.ofNullable(activeNodes.get(leaders.get(shard).getStandbyId()))
+        return findActiveNode(leaders.get(shard).getStandbyId())
                 .or(() -> getCandidates(shard).stream().findFirst());
     }
 
@@ -180,7 +205,7 @@ final class Placement {
         listStandbys(leaderId)
                 .forEach(member -> balancer.addNode(
                         member.getNode(),
-                        LeaderSet.getTargetLoad(member),
+                        capacities.getCapacity(member),
                         Long.MAX_VALUE,
                         // Under load, the node with the least weight is probably new or slow.
                         isIdle() ? getNodeWeight(member.getNode().getId()) : 0));
@@ -240,7 +265,7 @@ final class Placement {
         setMembers
                 .values()
                 .forEach(member ->
-                        balancer.addNode(member.getNode(), LeaderSet.getTargetLoad(member), Long.MAX_VALUE, 0));
+                        balancer.addNode(member.getNode(), capacities.getCapacity(member), Long.MAX_VALUE, 0));
         retainedShards.forEach(leader -> balancer.addShard(
                 leader.getShard(), getWeight(leader), leader.getNode().getId(), false));
         result.putAll(balancer.planMoves(getVariableWeight()));

@@ -4,6 +4,7 @@ import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.server.membership.ClusterView;
 import io.varve.server.membership.ControlLoop;
+import io.varve.server.routing.ShardRoute;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,11 @@ import java.util.Set;
 final class ShardAnnouncer {
     private static final long SAMPLE_INTERVAL_MILLIS = 500;
     private static final double SAMPLE_WEIGHT = 0.15;
+
+    /** A node that receives this multiple of both its mean load and its capacity needs spares sooner than its mean would show. */
+    private static final double SURGE_FACTOR = 1.2;
+
+    private static final double SURGE_SAMPLE_WEIGHT = 0.6;
 
     /** Every announcement reaches every node, so smaller changes of a load are not announced. */
     private static final double MIN_RELATIVE_CHANGE = 0.15;
@@ -22,6 +28,7 @@ final class ShardAnnouncer {
     private final ControlLoop loop;
     private final ClusterView view;
     private final double[] loads;
+    private final double[] byteLoads;
 
     /** The epoch to which each element of {@link #loads} belongs. */
     private final long[] epochs;
@@ -33,6 +40,7 @@ final class ShardAnnouncer {
         this.loop = loop;
         this.view = view;
         loads = new double[shardCount];
+        byteLoads = new double[shardCount];
         epochs = new long[shardCount];
     }
 
@@ -63,7 +71,8 @@ final class ShardAnnouncer {
         announceEntry(view.getLeader(shard).toBuilder().setStandbyId(standby.getId()));
     }
 
-    void announceLoads(List<ShardController> controllers, Placement placement) {
+    /** A node {@code isUnderPressure} if it may serve less than the demand. It must not look lightly loaded then. */
+    void announceLoads(List<ShardController> controllers, Placement placement, boolean isUnderPressure) {
         long elapsedMillis = loop.getUptimeMillis() - lastSampleMillis;
         if (elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
             return;
@@ -72,22 +81,44 @@ final class ShardAnnouncer {
         if (!controllers.isEmpty()) {
             rebalanceStandby(placement);
         }
-        for (ShardController controller : controllers) {
-            int shard = controller.getIndex();
+        double scale = 1000 / (double) elapsedMillis;
+        List<ShardRoute.Load> samples = controllers.stream()
+                .map(controller -> controller.getRoute().drainLoad())
+                .toList();
+        double nodeLoad =
+                scale * samples.stream().mapToDouble(ShardRoute.Load::getTotal).sum();
+        double meanLoad = controllers.stream()
+                .mapToDouble(controller -> loads[controller.getIndex()])
+                .sum();
+        String nodeId = view.getSelf().getId();
+        boolean isSurge = nodeLoad > SURGE_FACTOR * Math.max(meanLoad, placement.getCapacity(nodeId));
+        double sampleWeight =
+                (isSurge && !placement.getLeaderSet().getSpares().isEmpty()) ? SURGE_SAMPLE_WEIGHT : SAMPLE_WEIGHT;
+        for (int index = 0; index < controllers.size(); index++) {
+            int shard = controllers.get(index).getIndex();
             ShardLeader entry = view.getLeader(shard);
-            double sample = controller.getRoute().drainLoad() * 1000 / (double) elapsedMillis;
-            // A node under pressure serves less than the demand, and must not look lightly loaded.
-            sample = loop.getThreadPressure().getLevel() > 0 ? Math.max(sample, loads[shard]) : sample;
-            // The first sample of an epoch covers only a part of the interval.
-            loads[shard] = epochs[shard] == entry.getEpoch()
-                    ? loads[shard] + SAMPLE_WEIGHT * (sample - loads[shard])
-                    : entry.getLoad();
-            epochs[shard] = entry.getEpoch();
+            double sample = scale * samples.get(index).getTotal();
+            double byteSample = scale * samples.get(index).byteLoad();
+            if (epochs[shard] != entry.getEpoch()) {
+                // The first sample of an epoch covers only a part of the interval.
+                epochs[shard] = entry.getEpoch();
+                loads[shard] = entry.getLoad();
+                byteLoads[shard] = entry.getByteLoad();
+            } else if (!isUnderPressure || sample > loads[shard]) {
+                loads[shard] += sampleWeight * (sample - loads[shard]);
+                byteLoads[shard] += sampleWeight * (byteSample - byteLoads[shard]);
+            }
             int load = selectLoad(entry.getLoad(), loads[shard], (double) placement.getMinWeight());
-            if (load != entry.getLoad()) {
-                announceEntry(entry.toBuilder().setLoad(load));
+            int byteLoad = load == 0 ? 0 : (int) Math.round(load * byteLoads[shard] / loads[shard]);
+            if (load != entry.getLoad() || Math.abs(byteLoad - entry.getByteLoad()) > computeMinChange(load)) {
+                announceEntry(entry.toBuilder().setLoad(load).setByteLoad(byteLoad));
             }
         }
+    }
+
+    /** The square root covers the random variation of a request count. */
+    private static double computeMinChange(int announcedLoad) {
+        return MIN_RELATIVE_CHANGE * announcedLoad + 2 * Math.sqrt(announcedLoad);
     }
 
     /** Returns the load to announce, which is {@code announcedLoad} unless the difference matters. */
@@ -96,9 +127,9 @@ final class ShardAnnouncer {
         if (measuredLoad < (announcedLoad == 0 ? busyLoad : busyLoad / 4)) {
             return 0;
         }
-        // The square root covers the random variation of a request count.
-        double minChange = MIN_RELATIVE_CHANGE * announcedLoad + 2 * Math.sqrt(announcedLoad);
-        return Math.abs(measuredLoad - announcedLoad) > minChange ? (int) Math.ceil(measuredLoad) : announcedLoad;
+        return Math.abs(measuredLoad - announcedLoad) > computeMinChange(announcedLoad)
+                ? (int) Math.ceil(measuredLoad)
+                : announcedLoad;
     }
 
     private void announceEntry(ShardLeader.Builder entry) {

@@ -374,6 +374,7 @@ final class ShardController {
                 .setShard(index)
                 .setEpoch(leadership.epoch())
                 .setLoad(view.getLeader(index).getLoad())
+                .setByteLoad(view.getLeader(index).getByteLoad())
                 .setNode(
                         NodeDescriptor.newBuilder().setId(leadership.leaderId()).setAddress(leadership.leaderAddress()))
                 .build());

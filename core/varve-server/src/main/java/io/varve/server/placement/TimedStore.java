@@ -2,6 +2,7 @@ package io.varve.server.placement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Ints;
 import io.varve.engine.store.OvertakingDetector;
 import io.varve.server.membership.ControlLoop;
 import io.varve.storage.ByteRange;
@@ -13,7 +14,6 @@ import io.varve.storage.ObjectSummary;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,17 +23,17 @@ public final class TimedStore extends ForwardingObjectStore {
     /** A write of this size may take twice as long as an empty one. A node with large segments is not slow. */
     private static final long DOUBLING_BYTES = 1 << 20;
 
-    private static final int SAMPLE_COUNT = 9;
     private static final long BUSY_PERIOD_MILLIS = 2500;
 
     private final ObjectStore store;
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
     private final OvertakingDetector overtaking = new OvertakingDetector(0);
+    private final LinkMeter linkMeter = new LinkMeter();
 
     // Guarded by this.
-    private final int[] latenciesMillis = new int[SAMPLE_COUNT];
-    private final long[] expiryMillis = new long[SAMPLE_COUNT];
+    private final RecentMedian latenciesMillis = new RecentMedian();
+    private final long[] expiryMillis = new long[RecentMedian.SAMPLE_COUNT];
     private long writeCount;
 
     private long lastAppliedMillis;
@@ -49,16 +49,25 @@ public final class TimedStore extends ForwardingObjectStore {
         return keyMonitor;
     }
 
-    /** Returns the median of the latest writes, which ignores single delays. */
+    LinkMeter.Estimate updateLinkEstimate() {
+        return linkMeter.updateEstimate(
+                loop.getUptimeMillis(),
+                getMedianMillis(),
+                loop.getThreadPressure().getLevel() >= 1);
+    }
+
+    void clearLinkMeasurement() {
+        linkMeter.clearMeasurement();
+    }
+
+    /** Returns the median latency of the latest writes, adjusted for their sizes. */
     synchronized int getMedianMillis() {
-        int[] sorted = Arrays.copyOf(latenciesMillis, (int) Math.min(writeCount, SAMPLE_COUNT));
-        Arrays.sort(sorted);
-        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+        return latenciesMillis.getMedian();
     }
 
     /** Returns whether all writes of the median are recent. */
     synchronized boolean isBusy() {
-        return loop.getUptimeMillis() < expiryMillis[(int) (writeCount % SAMPLE_COUNT)];
+        return loop.getUptimeMillis() < expiryMillis[(int) (writeCount % expiryMillis.length)];
     }
 
     /** Returns the time since the store last applied a write. */
@@ -73,10 +82,11 @@ public final class TimedStore extends ForwardingObjectStore {
                 byteCount, MILLISECONDS.toNanos(startMillis), MILLISECONDS.toNanos(nowMillis - startMillis))) {
             return;
         }
-        long latencyMillis = (nowMillis - startMillis) * DOUBLING_BYTES / (DOUBLING_BYTES + byteCount);
-        int index = (int) (writeCount++ % SAMPLE_COUNT);
-        latenciesMillis[index] = (int) Math.min(Integer.MAX_VALUE, latencyMillis);
-        expiryMillis[index] = nowMillis + BUSY_PERIOD_MILLIS;
+        int latencyMillis =
+                Ints.saturatedCast((nowMillis - startMillis) * DOUBLING_BYTES / (DOUBLING_BYTES + byteCount));
+        latenciesMillis.addSample(latencyMillis);
+        linkMeter.recordLatency(byteCount, latencyMillis);
+        expiryMillis[(int) (writeCount++ % expiryMillis.length)] = nowMillis + BUSY_PERIOD_MILLIS;
     }
 
     @Override
@@ -120,6 +130,9 @@ public final class TimedStore extends ForwardingObjectStore {
 
     private CompletableFuture<WriteResult> timeWrite(String key, int byteCount, CompletableFuture<WriteResult> write) {
         long startMillis = loop.getUptimeMillis();
+        linkMeter.recordStart(byteCount);
+        write.whenComplete((result, error) ->
+                linkMeter.recordEnd(byteCount, startMillis, error == null && !(result instanceof WriteResult.Unknown)));
         write.thenAccept(result -> {
             addSample(startMillis, byteCount, result);
             if (result instanceof WriteResult.Unknown) {

@@ -11,8 +11,15 @@ import org.jspecify.annotations.Nullable;
 /** The current destination of one shard, and the requests that wait for it to change. Thread-safe. */
 public final class ShardRoute {
 
+    /** {@code byteLoad} is the size of the requests, in units of {@link #BYTES_PER_LOAD_UNIT}. */
+    public record Load(double requestCount, double byteLoad) {
+        public double getTotal() {
+            return requestCount + byteLoad;
+        }
+    }
+
     /** Handling this many bytes costs a leader about as much as one request. */
-    private static final int BYTES_PER_LOAD_UNIT = 16 << 10;
+    public static final int BYTES_PER_LOAD_UNIT = 16 << 10;
 
     final WatchedValue<Destination> destination = new WatchedValue<>(Destination.UNKNOWN);
     final WatchedValue<ReadSource> readSource = new WatchedValue<>(ReadSource.UNKNOWN);
@@ -20,7 +27,9 @@ public final class ShardRoute {
     private final int index;
     private final Shard shard;
 
-    private final LongAdder loadBytes = new LongAdder();
+    private final LongAdder requestCount = new LongAdder();
+    private final LongAdder requestBytes = new LongAdder();
+    private volatile long linkBudget = Long.MAX_VALUE;
 
     private volatile String takeoverFailure = "";
 
@@ -40,13 +49,27 @@ public final class ShardRoute {
     /** Counts {@code request} if this node leads the shard. The log position is answered from memory. */
     void recordLoad(Request request) {
         if (getDestination().isLocal() && !request.hasGetLogPosition()) {
-            loadBytes.add((long) BYTES_PER_LOAD_UNIT + request.getSerializedSize());
+            requestCount.increment();
+            requestBytes.add(request.getSerializedSize());
         }
     }
 
-    /** Returns the requests since the previous call, plus one for each 16 KiB of them. */
-    public double drainLoad() {
-        return (double) loadBytes.sumThenReset() / BYTES_PER_LOAD_UNIT;
+    /** Returns the requests since the previous call. */
+    public Load drainLoad() {
+        return new Load(
+                (double) requestCount.sumThenReset(), (double) requestBytes.sumThenReset() / BYTES_PER_LOAD_UNIT);
+    }
+
+    /**
+     * Returns the bytes a second that this node should accept inline for all its shards together, while it leads this one. It is
+     * {@link Long#MAX_VALUE} unless the node has measured its link during a saturation, and it does not depend on the load.
+     */
+    public long getLinkBudget() {
+        return linkBudget;
+    }
+
+    public void setLinkBudget(long bytesPerSecond) {
+        linkBudget = bytesPerSecond;
     }
 
     Destination getDestination() {
