@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             PeakWorkload.class,
             FailoverWorkload.class,
             DisturbanceWorkload.class,
+            LinksWorkload.class,
             OverloadWorkload.class,
             ImportWorkload.class,
             IsolationWorkload.class,

@@ -25,7 +25,9 @@ final class LoadGenerator {
     /** An estimate of the heap that a request in flight holds besides its block. */
     static final int REQUEST_OVERHEAD_BYTES = 1024;
 
-    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+    /** Outlasts the client's timeout. A call that is still waiting in the client would otherwise count as uncertain. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(65);
+
     private static final int MAX_LOGGED_ERRORS = 10;
     private static final int MAX_COMMIT_DRAWS = 32;
     private static final long MAX_RECENT_AGE_MICROS = 2_000_000;
