@@ -34,14 +34,16 @@ record DatabaseState(Map<String, TableState> tables, long offset) {
         return versions.get(versions.size() - 1);
     }
 
-    /** Returns whether one of {@code versions} added {@code table} with {@code column}. */
-    static boolean wasCreatedWith(List<DatabaseState> versions, String table, String column) {
+    /** Returns whether one of {@code versions} added {@code table} with {@code column} after an earlier table had that column. */
+    static boolean wasRecreatedWith(List<DatabaseState> versions, String table, String column) {
+        boolean hadColumn = false;
         for (int index = 1; index < versions.size(); index++) {
             TableState state = versions.get(index).tables.get(table);
-            if (state != null
-                    && !versions.get(index - 1).tables.containsKey(table)
-                    && state.columns.stream().map(Column::name).anyMatch(column::equals)) {
-                return true;
+            if (state != null && state.columns.stream().map(Column::name).anyMatch(column::equals)) {
+                if (hadColumn && !versions.get(index - 1).tables.containsKey(table)) {
+                    return true;
+                }
+                hadColumn = true;
             }
         }
         return false;

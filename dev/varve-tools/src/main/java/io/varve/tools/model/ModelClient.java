@@ -36,7 +36,7 @@ record ModelClient(Tenant tenant, VarveClient client, SplittableRandom random, R
                     // Only the optional columns are dropped and added again.
                     + "|took the name '[abc]'");
 
-    private static final Pattern REUSED_NAME = Pattern.compile("column of table '(\\w+)' took the name '(\\w+)'");
+    private static final Pattern REUSED_NAME = Pattern.compile("column of table '(\\w+)' took the name '(\\w+_\\d+)'");
 
     Database getDatabase() {
         return client.getDatabase(tenant.name);
@@ -122,8 +122,8 @@ record ModelClient(Tenant tenant, VarveClient client, SplittableRandom random, R
         }
         long version = retryDuringOutage(this::getLatestSnapshot).getVersion();
         tenant.history.recordCheck(error.toString(), version, states -> {
-            if (!DatabaseState.wasCreatedWith(states, names.group(1), names.group(2))) {
-                throw new ModelViolation("no table was created with that column");
+            if (!DatabaseState.wasRecreatedWith(states, names.group(1), names.group(2))) {
+                throw new ModelViolation("the table was never recreated with that column");
             }
         });
         report.countEvent("error.recreated_column");
