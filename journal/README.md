@@ -41,6 +41,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Inline against uploaded blocks](inline-blocks.md)
 - [Not decompressing trusted blocks](trusted-blocks.md)
 - [Writing a large block once](shared-uploads.md)
+- [Large packs](large-packs.md)
 - [The index](index.md)
 - [Why a large commit runs in steps](large-commits.md)
 - [What grew with size and age](size-and-age.md)

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.BackupFooter;
@@ -18,14 +17,15 @@ import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.Streams;
 import io.varve.engine.transaction.OpenTransactions;
+import io.varve.protocol.runtime.Futures;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** One run of a backup of all shards. It only reads the source, and needs no node. */
 final class ClusterBackup {
@@ -39,13 +39,9 @@ final class ClusterBackup {
 
     private static final long PACK_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A snapshot whose objects are copied, except {@code openPack}. It is confined to the event loop of {@code transfer}. */
+    /** A snapshot whose objects are copied, except {@code openPacks}. It is confined to the event loop of {@code transfer}. */
     private record CopiedState(
-            Transfer transfer,
-            ShardImage image,
-            ShardSnapshot snapshot,
-            @Nullable BlockObject openPack,
-            long timeNanos) {}
+            Transfer transfer, ShardImage image, ShardSnapshot snapshot, List<BlockObject> openPacks, long timeNanos) {}
 
     private final Streams streams;
     private final BackupHead head;
@@ -86,7 +82,7 @@ final class ClusterBackup {
                                 })));
     }
 
-    /** Starts again if the leader has meanwhile reclaimed the open pack. */
+    /** Starts again if the leader has meanwhile reclaimed an open pack. */
     private CompletableFuture<Void> finishDeferredShard(int shard) {
         CopiedState state = deferredStates.remove(shard);
         return state == null
@@ -124,10 +120,17 @@ final class ClusterBackup {
                 .thenCompose(ignored -> {
                     IndexWriter.getFiles(snapshot.getManifest())
                             .forEach(name -> transfer.requiredKeys().addKey(image.getKey(name)));
-                    return copier.copyRegisteredObjects(index, snapshot.getOpenPackName());
+                    return copier.copyRegisteredObjects(
+                            index, snapshot.getOpenPacksMap().keySet());
                 })
                 .thenCompose(ignored -> index.read(view -> new CopiedState(
-                        transfer, image, snapshot.build(), findPack(view, snapshot.getOpenPackName()), timeNanos)));
+                        transfer,
+                        image,
+                        snapshot.build(),
+                        snapshot.getOpenPacksMap().keySet().stream()
+                                .map(name -> getPack(view, name))
+                                .toList(),
+                        timeNanos)));
         return SnapshotRetry.recoverMissing(state, missing -> {
             // An object that has been copied is read only from the destination.
             checkState(
@@ -138,19 +141,25 @@ final class ClusterBackup {
         });
     }
 
-    private static @Nullable BlockObject findPack(IndexView view, String name) {
+    private static BlockObject getPack(IndexView view, String name) {
         byte[] key = Keys.encode(name);
-        return name.isEmpty() ? null : BlockRegistry.decodeObject(key, requireNonNull(view.get(Family.OBJECTS, key)));
+        return BlockRegistry.decodeObject(key, requireNonNull(view.get(Family.OBJECTS, key)));
     }
 
     private CompletableFuture<Void> writeSnapshot(
             CopiedState state, Function<BlockObject, CompletableFuture<ObjectContent>> packReader) {
-        CompletableFuture<ByteString> packBody = state.openPack == null
-                ? completedFuture(ByteString.EMPTY)
-                : packReader.apply(state.openPack).thenApply(ObjectContent::body);
-        return packBody.thenCompose(body -> state.transfer.writeObject(
-                ShardImage.getSnapshotKey(state.image.shard, head.footer().getStartedRun()),
-                ObjectContent.fromMessage(
-                        state.snapshot.toBuilder().setOpenPackBody(body).build())));
+        ShardSnapshot.Builder snapshot = state.snapshot.toBuilder();
+        return Futures.collectResults(state.openPacks.stream().map(packReader).toList())
+                .thenCompose(contents -> {
+                    for (int index = 0; index < contents.size(); index++) {
+                        snapshot.putOpenPacks(
+                                state.openPacks.get(index).name(),
+                                contents.get(index).body());
+                    }
+                    return state.transfer.writeObject(
+                            ShardImage.getSnapshotKey(
+                                    state.image.shard, head.footer().getStartedRun()),
+                            ObjectContent.fromMessage(snapshot.build()));
+                });
     }
 }

@@ -30,6 +30,7 @@ import io.varve.storage.StoredObject;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -164,7 +165,7 @@ public final class ClusterRestore {
     private static CompletableFuture<Void> copyShard(Transfer transfer, ShardImage image) {
         return transfer.listDestination(image.getKey("")).thenCompose(storedKeys -> {
             ShardCopier copier = new ShardCopier(transfer, image, storedKeys, new HashSet<>());
-            return copier.copyIndexFiles().thenCompose(ignored -> copier.copyRegisteredObjects(image.index, ""));
+            return copier.copyIndexFiles().thenCompose(ignored -> copier.copyRegisteredObjects(image.index, Set.of()));
         });
     }
 

@@ -45,14 +45,14 @@ final class ShardCopier {
         return ObjectContent.readObject(store, key, body -> indexFiles.verifyFile(name, key, body));
     }
 
-    /** Copies the seals and the block objects that {@code index} registers, except {@code excludedName}. */
-    CompletableFuture<Void> copyRegisteredObjects(Index index, String excludedName) {
+    /** Copies the seals and the block objects that {@code index} registers, except {@code excludedNames}. */
+    CompletableFuture<Void> copyRegisteredObjects(Index index, Set<String> excludedNames) {
         EventLoop eventLoop = image.store.getEventLoop();
         return index.read(ShardObjects::listSeals)
                 .thenCompose(
                         names -> copyNames(names, (store, name) -> ObjectContent.readObject(store, image.getKey(name))))
                 .thenCompose(ignored -> ShardObjects.visitBlockObjects(index, eventLoop, objects -> {
-                    objects.removeIf(object -> object.name().equals(excludedName));
+                    objects.removeIf(object -> excludedNames.contains(object.name()));
                     return Futures.runConcurrently(objects, PARALLEL_OBJECT_COUNT, this::copyBlockObject, eventLoop);
                 }));
     }

@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.BlockStore;
-import io.varve.engine.block.Packer;
+import io.varve.engine.block.PackReader;
 import io.varve.engine.format.LogSection;
 import io.varve.engine.format.ShardSnapshot;
 import io.varve.engine.index.Index;
@@ -77,15 +77,15 @@ final class ShardImage {
                     .setLogPosition(replica.getEndPosition())
                     .setManifest(root.manifest())
                     .setRecords(ByteString.copyFrom(Lists.transform(blocks.sections(), LogSection::getRecords))
-                            .concat(BlockRegistry.registerOpenPack(blocks).toRecords()));
+                            .concat(BlockRegistry.registerOpenPacks(blocks).toRecords()));
             List<UnsettledBlocks.Pack> packs = blocks.listPacks();
             packs.stream()
                     .filter(pack -> !pack.isClosed())
-                    .forEach(pack -> snapshot.setOpenPackName(ShardLayout.getPackName(pack.position())));
+                    .forEach(pack -> snapshot.putOpenPacks(ShardLayout.getPackName(pack.position()), ByteString.EMPTY));
             ShardImage image = new ShardImage(store, transfer.cache(), shard, snapshot.build());
             packs.forEach(pack -> image.unsettledPackReaders.put(
                     ShardLayout.getPackName(pack.position()),
-                    Suppliers.memoize(() -> Packer.readPackBody(store, root, pack.sections()))));
+                    Suppliers.memoize(() -> PackReader.readPackBody(store, root, pack.sections()))));
             image.openPackSectionCount = packs.stream()
                     .filter(pack -> !pack.isClosed())
                     .mapToInt(pack -> pack.sections().size())
@@ -94,7 +94,7 @@ final class ShardImage {
         });
     }
 
-    /** Returns the number of store reads that the open pack costs until the leader stores it. */
+    /** Returns the number of store reads that the open packs cost until the leader stores them. */
     int getOpenPackSectionCount() {
         return openPackSectionCount;
     }
@@ -130,9 +130,10 @@ final class ShardImage {
             String name, Supplier<CompletableFuture<T>> objectReader, Function<ByteString, T> extractor) {
         Supplier<CompletableFuture<ByteString>> segmentReader = unsettledPackReaders.get(name);
         if (segmentReader == null) {
-            return name.equals(snapshot.getOpenPackName())
-                    ? completedFuture(snapshot.getOpenPackBody()).thenApply(extractor)
-                    : objectReader.get();
+            ByteString body = name.equals(snapshot.getOpenPackName())
+                    ? snapshot.getOpenPackBody()
+                    : snapshot.getOpenPacksMap().get(name);
+            return body == null ? objectReader.get() : completedFuture(body).thenApply(extractor);
         }
         // A segment is trimmed only after its pack is stored (S5), so these three reads cannot all miss.
         // Until then, the object can also be one that a discarded run has left.

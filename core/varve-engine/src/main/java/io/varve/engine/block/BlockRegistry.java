@@ -1,6 +1,5 @@
 package io.varve.engine.block;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.LogSection;
@@ -26,6 +25,7 @@ import io.varve.protocol.v1.UploadedObject;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** Records which objects hold referenced blocks. An object without an entry may be reclaimed (R14). */
 public final class BlockRegistry {
@@ -95,31 +95,29 @@ public final class BlockRegistry {
         return entry.getBlockSizesCount() - entry.getReleasedIndexesCount();
     }
 
-    /** Returns the records that register the pack which {@code blocks} leave open. They are empty if there is none. */
-    public static WriteBatch registerOpenPack(UnsettledBlocks blocks) {
+    /** Returns the records that register the packs which {@code blocks} leave open. They are empty if there is none. */
+    public static WriteBatch registerOpenPacks(UnsettledBlocks blocks) {
         WriteBatch batch = new WriteBatch();
-        UnsettledBlocks.Pack pack = Iterables.getLast(blocks.listPacks(), null);
-        if (pack != null && !pack.isClosed()) {
-            registerPack(
-                    batch,
-                    ShardLayout.getPackName(pack.position()),
-                    pack.sections().stream()
-                            .flatMap(section -> section.getBlockSizesList().stream())
-                            .toList(),
-                    List.of(),
-                    pack.sections().stream()
-                            .mapToInt(LogSection::getChecksumSum)
-                            .sum());
+        for (UnsettledBlocks.Pack pack : blocks.listPacks()) {
+            if (!pack.isClosed()) {
+                registerPack(
+                        batch,
+                        ShardLayout.getPackName(pack.position()),
+                        pack.sections().stream()
+                                .flatMap(section -> section.getBlockSizesList().stream())
+                                .toList(),
+                        List.of(),
+                        pack.sections().stream()
+                                .mapToInt(LogSection::getChecksumSum)
+                                .sum());
+            }
         }
         return batch;
     }
 
-    /** Returns whether {@code name} is a pack that has been released. All before {@code openPackPosition} were registered (R14). */
-    public static boolean isReleasedPack(IndexView view, String name, long openPackPosition) {
-        return ShardLayout.parsePackPosition(name)
-                        .filter(position -> position < openPackPosition)
-                        .isPresent()
-                && !isRegistered(view, name);
+    /** Returns whether {@code name} is a pack that has been released. Those with a position in {@code closedPacks} were registered (R14). */
+    public static boolean isReleasedPack(IndexView view, String name, LongPredicate closedPacks) {
+        return ShardLayout.parsePackPosition(name).filter(closedPacks::test).isPresent() && !isRegistered(view, name);
     }
 
     public static boolean isRegistered(IndexView view, String name) {

@@ -15,6 +15,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.UploadShare;
 import io.varve.protocol.v1.UploadedObject;
 import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.StorageException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -45,7 +46,7 @@ public final class BlockStore {
 
     /**
      * Uploads the blocks of {@code request} under new keys, and returns the request that registers them. Until a leader
-     * does so, the objects mean nothing. The calling thread copies the blocks, so it must not be an event loop.
+     * does so, the objects mean nothing. The calling thread computes checksums, so it must not be an event loop.
      */
     public CompletableFuture<Request> uploadBlocks(int shard, long generation, Request request) {
         List<ByteString> blocks = new ArrayList<>();
@@ -181,7 +182,7 @@ public final class BlockStore {
             uploaded.addBlockSizes(block.size()).addBlockChecksums(ObjectFormat.computeChecksum(block));
         }
         String key = ShardLayout.getObjectKey(shard, name);
-        ByteBuffer object = store.getFormat().encodeObject(key, ObjectType.DATA, blocks, ByteString.EMPTY);
+        ObjectBody object = store.getFormat().encodeBody(key, ObjectType.DATA, blocks, ByteString.EMPTY);
         CompletableFuture<Optional<String>> write = store.createObject(key, object, priority);
         store.limitWriteDuration(write, key, Duration.ofSeconds(UPLOAD_TIMEOUT_SECONDS));
         return write.thenApply(token -> {

@@ -1,111 +1,122 @@
 package io.varve.engine.block;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import static java.util.Objects.requireNonNull;
+
+import io.varve.engine.block.PackWriter.PackIdentity;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.format.LogSection;
 import io.varve.engine.format.ObjectEntry;
-import io.varve.engine.format.PackFooter;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.WriteBatch;
 import io.varve.engine.log.LogWriter;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
-import io.varve.engine.log.SlotCopies;
 import io.varve.engine.log.UnsettledBlocks;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.OpenPack;
-import io.varve.engine.store.Footer;
-import io.varve.engine.store.ObjectType;
-import io.varve.engine.store.Priority;
+import io.varve.engine.state.OpenPacks;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamChannel;
+import io.varve.protocol.ByteStrings;
 import io.varve.protocol.runtime.Futures;
-import io.varve.storage.ByteRange;
-import java.nio.ByteBuffer;
+import io.varve.storage.ObjectBody;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
- * Settles one epoch's inline blocks: it gathers them into packs, and stores each pack once its registration is durable
- * (S5). The log decides a pack's bytes, so any leader may write it. Confined to the shard's event loop.
+ * Settles one epoch's inline blocks: it gathers them into packs, and stores each pack once its registration is durable (S5).
+ * Confined to the shard's event loop. See journal/large-packs.md.
+ *
+ * <p>A pack is <em>open</em> from its first block, <em>closed</em> from the decision that registers it, and then <em>stored</em>. A
+ * shard has one shared open pack, and one for each of its busiest databases.
+ *
+ * <p>Invariant: a decision names a block's pack and offset for good, so blocks are never reordered, and the log alone determines each
+ * pack's bytes. A checkpoint closes all packs and waits for them, so no pack spans one.
+ *
+ * <p>Example: the busy database {@code a} commits at positions 10 and 12, and {@code b} at 11. That opens the packs 10 and 11. If the
+ * leader then crashes, its successor registers both, and reads their blocks from the segments.
  */
-public final class Packer {
+public final class Packer implements OpenPacks {
     /** A smaller commit is not worth a store write of its own. */
     public static final int MIN_UPLOAD_BYTES = 16 << 10;
 
-    private static final int FULL_PACK_BYTES = 2 << 20;
-
     /** Releasing or checking one block reads the index entry of its pack, which lists all of them. */
-    private static final int FULL_PACK_BLOCK_COUNT = 1000;
+    static final int FULL_PACK_BLOCK_COUNT = 1000;
 
-    /** Checkpoints wait for a rebuilt pack. But after a failover many shards rebuild one, while commits need the CPU. */
-    private static final int PARALLEL_READ_COUNT = 2;
+    /** A pack can be full from this fraction of its largest size. */
+    private static final int MIN_PACK_DIVISOR = 4;
 
-    /** Applies while commits or takeovers wait for the memory that the checkpoint frees. Only waiting reads are merged. */
-    private static final int URGENT_READ_COUNT = FULL_PACK_BLOCK_COUNT;
+    /** Log writes share the link with a pack, so its transfer should take at most this fraction of a second. */
+    private static final int PACKS_PER_WINDOW = 16;
 
-    private static final int FOOTER_SUFFIX_BYTES = 64;
+    /** Bounds the memory of a shard, and the packs that a successor or a backup reads from segments. */
+    private static final int MAX_BUSY_DATABASE_COUNT = 3;
 
-    /**
-     * Tells a pack from the one that a discarded run has left at its name, as after an earlier copy was written over the store.
-     * Such a run has another stream, or has added to the same blocks.
-     */
-    private record PackIdentity(String name, long streamId, long bodyBytes) {
-        ByteString encodeFooter() {
-            return PackFooter.newBuilder().setStreamId(streamId).build().toByteString();
-        }
+    /** The key of the shared pack. No database has this name. */
+    private static final String SHARED = "";
 
-        boolean matches(Footer stored) {
-            return stored.bodySize() == bodyBytes && stored.bytes().equals(encodeFooter());
-        }
-    }
-
-    private final ShardLog log;
     private final StoreClient store;
+    private final PackWriter packWriter;
     private final LogWriter writer;
     private final Index index;
+    private final MemoryPool memoryPool;
+    private final int maxPackBytes;
     private final Root inheritedRoot;
     private final Queue<UnsettledBlocks.Pack> inheritedPacks;
-    private @Nullable PackBuffer buffer;
+    private final Map<String, PackBuffer> buffersByDatabase = new TreeMap<>();
+
+    /** The databases with a pack of their own, and whether each has filled one since the last {@link #closePacks}. */
+    private final Map<String, Boolean> hasFilledPackByDatabase = new HashMap<>();
+
     private CompletableFuture<Void> ownWrites = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> inheritedWrites = CompletableFuture.completedFuture(null);
     private long bufferedBytes;
-    /** Completes when rebuilds, the running one too, change to {@link #URGENT_READ_COUNT}. */
+
+    /** Completes when rebuilds, the running one too, must read faster. */
     private final CompletableFuture<Void> expediteSignal = new CompletableFuture<>();
 
-    /** Takes over the {@code inherited} blocks of earlier epochs, and appends the registration of their open pack. */
-    public Packer(ShardLog log, LogWriter writer, Index index, UnsettledBlocks inherited) {
-        this.log = log;
+    /** Takes over the {@code inherited} blocks of earlier epochs, and appends the registration of their open packs. */
+    public Packer(ShardLog log, LogWriter writer, Index index, UnsettledBlocks inherited, int maxPackBytes) {
         this.store = log.store();
-
+        this.packWriter = new PackWriter(log);
         this.writer = writer;
         this.index = index;
+        this.memoryPool = index.getMemoryPool();
+        this.maxPackBytes = maxPackBytes;
         this.inheritedRoot = inherited.root();
         this.inheritedPacks = new ArrayDeque<>(inherited.listPacks());
-        WriteBatch registration = BlockRegistry.registerOpenPack(inherited);
+        WriteBatch registration = BlockRegistry.registerOpenPacks(inherited);
         if (!registration.isEmpty()) {
-            appendRegistration(registration);
+            appendRegistration(registration, StreamChannel.ALL_PACKS);
         }
     }
 
-    public OpenPack getOpenPack() {
-        if (buffer != null) {
-            return new OpenPack(buffer.position, buffer.name, buffer.byteCount);
-        }
+    @Override
+    public OpenPack selectPack(String database) {
+        PackBuffer buffer = buffersByDatabase.get(selectKey(database));
         long position = writer.getAppendedPosition() + 1;
-        return new OpenPack(position, ShardLayout.getPackName(position), 0);
+        return buffer == null ? new OpenPack(position, ShardLayout.getPackName(position), 0) : buffer.describePack();
+    }
+
+    @Override
+    public Set<Long> copyPositions() {
+        return buffersByDatabase.values().stream()
+                .map(buffer -> buffer.position)
+                .collect(Collectors.toSet());
+    }
+
+    private String selectKey(String database) {
+        return hasFilledPackByDatabase.containsKey(database) ? database : SHARED;
     }
 
     /** Returns the size of the blocks that are held in memory. */
@@ -115,39 +126,62 @@ public final class Packer {
 
     /** Adds the inline blocks of {@code decision}, which has just been appended to the log. */
     public void addBlocks(Decision decision) {
-        PackBuffer pack = buffer == null ? new PackBuffer(decision.getOpenPack()) : buffer;
-        buffer = pack;
-        long previousBytes = pack.byteCount;
-        int owner = BlockOwners.computeOwner(decision.getInlineDatabase());
-        decision.getInlineBlocks().forEach(block -> pack.addBlock(owner, block));
-        bufferedBytes += pack.byteCount - previousBytes;
-        pack.checksumSum += decision.getInlineChecksumSum();
-        // A full pack would delay the log for long on a saturated link. A pack for one commit costs as much as an
-        // upload.
-        boolean replacesUpload = writer.isLinkSaturated() && pack.byteCount - previousBytes >= MIN_UPLOAD_BYTES;
-        if (replacesUpload || pack.byteCount >= FULL_PACK_BYTES || pack.blockSizes.size() >= FULL_PACK_BLOCK_COUNT) {
-            closePack();
+        String database = decision.getInlineDatabase();
+        String key = selectKey(database);
+        PackBuffer pack = buffersByDatabase.computeIfAbsent(key, ignored -> new PackBuffer(decision.getInlinePack()));
+        int addedBytes = pack.addBlocks(decision);
+        bufferedBytes += addedBytes;
+        if (isFull(pack)) {
+            closePack(key);
+            recordBusyDatabases(pack);
+        } else if (addedBytes >= MIN_UPLOAD_BYTES && writer.isLinkSaturated()) {
+            // A full pack would delay the log for long. A pack for one commit costs as much as an upload.
+            closePack(key);
         }
     }
 
-    /** Registers the open pack and starts to store it, unless it is empty. */
-    public void closePack() {
-        PackBuffer pack = buffer;
-        if (pack == null) {
-            return;
+    private boolean isFull(PackBuffer pack) {
+        if (pack.byteCount >= maxPackBytes || pack.blockSizes.size() >= FULL_PACK_BLOCK_COUNT) {
+            return true;
         }
-        buffer = null;
+        return pack.byteCount >= maxPackBytes / MIN_PACK_DIVISOR
+                && (isMemoryScarce() || pack.byteCount >= writer.getWindow().getWindowBytes() / PACKS_PER_WINDOW);
+    }
+
+    /** Returns whether the memory tables and packs use a third of their limit. Half of it forces checkpoints, which cost more than small packs. */
+    private boolean isMemoryScarce() {
+        return memoryPool.getUsedBytes(MemoryPool.Stage.MEMORY_TABLES)
+                > memoryPool.getFreeBytes(MemoryPool.Stage.MEMORY_TABLES) / 2;
+    }
+
+    private void recordBusyDatabases(PackBuffer fullPack) {
+        fullPack.bytesByDatabase.forEach((database, byteCount) -> {
+            if (hasFilledPackByDatabase.containsKey(database)
+                    || (byteCount
+                                    >= Math.max(fullPack.byteCount, maxPackBytes / MIN_PACK_DIVISOR)
+                                            / MAX_BUSY_DATABASE_COUNT
+                            && hasFilledPackByDatabase.size() < MAX_BUSY_DATABASE_COUNT)) {
+                hasFilledPackByDatabase.put(database, true);
+            }
+        });
+    }
+
+    /** Registers the open packs and starts to store them. A database that has filled none since the last call loses its own. */
+    public void closePacks() {
+        List.copyOf(buffersByDatabase.keySet()).forEach(this::closePack);
+        hasFilledPackByDatabase.values().removeIf(hasFilledPack -> !hasFilledPack);
+        hasFilledPackByDatabase.replaceAll((database, hasFilledPack) -> false);
+    }
+
+    private void closePack(String key) {
+        PackBuffer pack = requireNonNull(buffersByDatabase.remove(key));
         WriteBatch registration = new WriteBatch();
         BlockRegistry.registerPack(registration, pack.name, pack.blockSizes, pack.owners, pack.checksumSum);
-        appendRegistration(registration);
+        appendRegistration(registration, pack.position);
         PackIdentity identity = new PackIdentity(pack.name, writer.getStreamId(), pack.byteCount);
         // Until the registration is durable, a successor can give the same name to other blocks.
         CompletableFuture<Void> write = writer.awaitDurable(Long.MAX_VALUE)
-                .thenApplyAsync(
-                        ignored -> pack.encodeAndFree(body -> encodePack(identity, body)),
-                        store.getEnvironment().getBackgroundExecutor())
-                .whenCompleteAsync((object, error) -> {}, store.getEventLoop())
-                .thenCompose(object -> writePack(identity, object))
+                .thenCompose(ignored -> packWriter.writePack(identity, pack.finishBody()))
                 .thenRun(() -> bufferedBytes -= pack.byteCount);
         ownWrites = CompletableFuture.allOf(ownWrites, write);
     }
@@ -184,11 +218,10 @@ public final class Packer {
         PackIdentity identity =
                 new PackIdentity(name, inheritedRoot.getStreamId(pack.sections().get(0)), bodyBytes);
         return writer.awaitDurable(Long.MAX_VALUE)
-                .thenCompose(ignored -> readFooter(name))
-                .thenCompose(stored ->
-                        index.read(view -> stored.filter(identity::matches).isEmpty()
-                                ? Optional.ofNullable(BlockRegistry.OBJECTS.get(view, Keys.encode(name)))
-                                : Optional.<ObjectEntry>empty()))
+                .thenCompose(ignored -> packWriter.isStored(identity))
+                .thenCompose(isStored -> index.read(view -> isStored
+                        ? Optional.<ObjectEntry>empty()
+                        : Optional.ofNullable(BlockRegistry.OBJECTS.get(view, Keys.encode(name)))))
                 .thenCompose(entry -> entry.isPresent()
                         ? rebuildPack(identity, pack.sections(), entry.get())
                         : CompletableFuture.completedFuture(null));
@@ -197,117 +230,14 @@ public final class Packer {
     private CompletableFuture<Void> rebuildPack(PackIdentity identity, List<LogSection> sections, ObjectEntry entry) {
         return index.runRewriteStep(
                 identity.bodyBytes(),
-                () -> readPackBody(store, inheritedRoot, sections, entry.getReleasedChecksumsMap(), expediteSignal)
-                        .thenCompose(body -> writePack(identity, encodePack(identity, List.of(body)))));
+                () -> PackReader.readPackBody(
+                                store, inheritedRoot, sections, entry.getReleasedChecksumsMap(), expediteSignal)
+                        .thenCompose(body -> packWriter.writePack(
+                                identity, ObjectBody.of(ByteStrings.listBuffers(List.of(body)), () -> {}))));
     }
 
-    /** Reads the blocks of a pack from the segments of its {@code sections}, which follow the checkpoint of {@code root}. */
-    public static CompletableFuture<ByteString> readPackBody(StoreClient store, Root root, List<LogSection> sections) {
-        return readPackBody(store, root, sections, Map.of(), new CompletableFuture<>());
-    }
-
-    /** The blocks whose index in the pack is in {@code releasedChecksums} may be damaged. */
-    private static CompletableFuture<ByteString> readPackBody(
-            StoreClient store,
-            Root root,
-            List<LogSection> sections,
-            Map<Integer, Integer> releasedChecksums,
-            CompletableFuture<Void> expediteSignal) {
-        Map<Integer, ObjectEntry> entriesByOffset = new HashMap<>();
-        int packIndex = 0;
-        for (LogSection section : sections) {
-            ObjectEntry.Builder entry = ObjectEntry.newBuilder()
-                    .addAllBlockSizes(section.getBlockSizesList())
-                    .setChecksumSum(section.getChecksumSum());
-            for (int sectionIndex = 0; sectionIndex < section.getBlockSizesCount(); sectionIndex++) {
-                Integer checksum = releasedChecksums.get(packIndex++);
-                if (checksum != null) {
-                    entry.putReleasedChecksums(sectionIndex, checksum);
-                }
-            }
-            entriesByOffset.put(section.getPackOffset(), entry.build());
-        }
-        Map<Integer, ByteString> partsByOffset = new TreeMap<>();
-        Queue<LogSection> unreadSections = new ArrayDeque<>(sections);
-        Supplier<CompletableFuture<Boolean>> readStep = () -> {
-            LogSection section = unreadSections.poll();
-            return section == null
-                    ? CompletableFuture.completedFuture(false)
-                    : readBlocks(
-                                    store,
-                                    root.getSegmentKey(section),
-                                    section,
-                                    Objects.requireNonNull(entriesByOffset.get(section.getPackOffset())))
-                            .thenAccept(part -> partsByOffset.put(section.getPackOffset(), part))
-                            .thenApply(ignored -> !unreadSections.isEmpty());
-        };
-        IntFunction<CompletableFuture<Void>> readerStarter =
-                readerCount -> CompletableFuture.allOf(IntStream.range(0, Math.min(readerCount, unreadSections.size()))
-                        .mapToObj(index -> Futures.repeatWhile(readStep, store.getEventLoop()))
-                        .toArray(CompletableFuture<?>[]::new));
-        CompletableFuture<Void> firstReaders = readerStarter.apply(PARALLEL_READ_COUNT);
-        return CompletableFuture.anyOf(firstReaders, expediteSignal)
-                .thenCompose(ignored -> CompletableFuture.allOf(firstReaders, readerStarter.apply(URGENT_READ_COUNT)))
-                .thenApply(ignored -> ByteString.copyFrom(partsByOffset.values()));
-    }
-
-    /** A merged read can fail because of another shard, and cannot tell a redaction (R37) from damage, so a single one decides. */
-    private static CompletableFuture<ByteString> readBlocks(
-            StoreClient store, String key, LogSection section, ObjectEntry entry) {
-        BlockObject blocks = new BlockObject(key, entry);
-        ByteRange.Slice range = new ByteRange.Slice(section.getBodyOffset(), blocks.computeBodySize());
-        return store.getRangeReadQueue()
-                .readRange(
-                        key,
-                        range,
-                        mergedRange -> SlotCopies.readRange(
-                                store, key, mergedRange, Priority.BACKGROUND, (copyKey, bytes) -> bytes))
-                .thenApplyAsync(bytes -> ByteString.copyFrom(blocks.extractBlocks(key, bytes)), store.getEventLoop())
-                .exceptionallyComposeAsync(
-                        error -> SlotCopies.readRange(
-                                store,
-                                key,
-                                range,
-                                Priority.BACKGROUND,
-                                (copyKey, bytes) -> ByteString.copyFrom(
-                                        blocks.extractBlocks(copyKey, UnsafeByteOperations.unsafeWrap(bytes)))),
-                        store.getEventLoop());
-    }
-
-    private void appendRegistration(WriteBatch registration) {
+    private void appendRegistration(WriteBatch registration, long packPosition) {
         index.applyBatch(registration);
-        writer.appendPackEnd(registration.toRecords());
-    }
-
-    private ByteBuffer encodePack(PackIdentity identity, List<ByteString> body) {
-        return store.getFormat().encodeObject(getKey(identity.name()), ObjectType.DATA, body, identity.encodeFooter());
-    }
-
-    private CompletableFuture<Void> writePack(PackIdentity identity, ByteBuffer object) {
-        return store.createObject(getKey(identity.name()), object, Priority.BACKGROUND)
-                .thenCompose(token -> token.isPresent() ? CompletableFuture.allOf() : replacePack(identity, object));
-    }
-
-    /** A pack with the same identity stays, because it differs at most in blocks that were released and redacted (R37). */
-    private CompletableFuture<Void> replacePack(PackIdentity identity, ByteBuffer object) {
-        return readFooter(identity.name()).thenCompose(stored -> {
-            if (stored.isEmpty()) {
-                return writePack(identity, object);
-            }
-            if (identity.matches(stored.get())) {
-                return CompletableFuture.allOf();
-            }
-            return store.swapObject(getKey(identity.name()), stored.get().token(), object, Priority.BACKGROUND)
-                    .thenCompose(
-                            token -> token.isPresent() ? CompletableFuture.allOf() : replacePack(identity, object));
-        });
-    }
-
-    private CompletableFuture<Optional<Footer>> readFooter(String name) {
-        return store.readFooter(getKey(name), FOOTER_SUFFIX_BYTES, Priority.BACKGROUND);
-    }
-
-    private String getKey(String name) {
-        return ShardLayout.getObjectKey(log.shard(), name);
+        writer.appendPackEnd(registration.toRecords(), packPosition);
     }
 }

@@ -84,9 +84,9 @@ public final class ReleaseQueue {
 
         ReleaseEntry entry = RELEASES.parseValue(cursor.getValue());
         Map<Family, Long> deletedBytes = new EnumMap<>(Family.class);
-        // The open pack may hold expired blocks, and is not registered until it is closed.
-        if (decision.getOpenPack().position() <= entry.getLogPosition()) {
-            decision.closePack();
+        // An open pack may hold expired blocks, and is not registered until it is closed.
+        if (decision.hasOpenPackUpTo(entry.getLogPosition())) {
+            decision.closePacks();
             return Optional.of(new Step(name, true, deletedBytes));
         }
         GarbageScan scan = new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name)));

@@ -66,6 +66,11 @@ public final class WriteWindow {
         return pendingBytes;
     }
 
+    /** Returns about what the store has been seen to accept in a second. */
+    public synchronized long getWindowBytes() {
+        return windowBytes;
+    }
+
     private synchronized long startWrite(long byteCount) {
         pendingBytes += byteCount;
         pendingCount++;

@@ -70,7 +70,8 @@ final class ListingCheck {
             return indexFiles.contains(name) ? Status.INDEX_FILE : Status.GARBAGE;
         }
         if (ShardLayout.parsePackPosition(name).isPresent()) {
-            return BlockRegistry.isReleasedPack(view, name, scanner.getRoot().getCheckpoint())
+            return BlockRegistry.isReleasedPack(
+                            view, name, position -> position < scanner.getRoot().getCheckpoint())
                     ? Status.GARBAGE
                     : Status.NEEDED;
         }

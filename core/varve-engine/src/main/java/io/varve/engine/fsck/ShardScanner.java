@@ -91,7 +91,7 @@ final class ShardScanner {
         return replica.catchUp().thenRun(() -> {
             snapshot = replica.copyIndex();
             unsettledBlocks = replica.getUnsettledBlocks().copy();
-            snapshot.applyBatch(BlockRegistry.registerOpenPack(unsettledBlocks));
+            snapshot.applyBatch(BlockRegistry.registerOpenPacks(unsettledBlocks));
             snapshotFiles = IndexWriter.getFiles(getRoot().manifest());
             snapshotCount++;
         });

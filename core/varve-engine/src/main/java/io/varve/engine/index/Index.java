@@ -99,4 +99,8 @@ public final class Index {
     public CompletableFuture<Void> warmCacheSlowly() {
         return new CacheWarmer(this, CacheWarmer.BACKGROUND_SECTION_COUNT).loadSections();
     }
+
+    public MemoryPool getMemoryPool() {
+        return memoryPool;
+    }
 }

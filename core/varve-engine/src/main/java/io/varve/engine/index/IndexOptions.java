@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * The shape of the files that an {@link IndexWriter} writes. Readers do not depend on it.
  *
  * @param pageBytes the target size of a page, which is the unit of reading and caching
- * @param fileBytes the target size of a file, and the input size of one merge step
+ * @param fileBytes the target size of a file and of a pack, and the input size of one merge step
  * @param mergeFanIn the number of runs of similar size that starts a merge
  */
 public record IndexOptions(int pageBytes, int fileBytes, int mergeFanIn) {

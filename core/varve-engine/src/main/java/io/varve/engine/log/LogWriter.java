@@ -82,9 +82,9 @@ public final class LogWriter {
         appendedPosition++;
     }
 
-    /** Appends the decision that registers the open pack. */
-    public void appendPackEnd(ByteString records) {
-        channel.appendPackEnd(records);
+    /** See {@link StreamChannel#appendPackEnd}. */
+    public void appendPackEnd(ByteString records, long packPosition) {
+        channel.appendPackEnd(records, packPosition);
         appendedPosition++;
     }
 

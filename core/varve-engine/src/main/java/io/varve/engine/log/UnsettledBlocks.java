@@ -2,9 +2,14 @@ package io.varve.engine.log;
 
 import com.google.common.collect.Lists;
 import io.varve.engine.format.LogSection;
+import io.varve.engine.stream.StreamChannel;
 import io.varve.protocol.v1.BlockLocation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The inline blocks of the {@code sections} after the checkpoint of {@code root}. The index already names their packs,
@@ -40,22 +45,25 @@ public record UnsettledBlocks(Root root, List<LogSection> sections) {
         return location;
     }
 
-    /** Returns the packs in log order. Only the last can be open. */
+    /** Returns the packs in the order of their positions. */
     public List<Pack> listPacks() {
-        List<Pack> packs = new ArrayList<>();
-        List<LogSection> open = new ArrayList<>();
+        Map<Long, List<LogSection>> sectionsByPack = new TreeMap<>();
+        Set<Long> openPositions = new HashSet<>();
         for (LogSection section : sections) {
             if (section.getBlockSizesCount() > 0) {
-                open.add(section);
+                sectionsByPack
+                        .computeIfAbsent(section.getPackPosition(), position -> new ArrayList<>())
+                        .add(section);
+                openPositions.add(section.getPackPosition());
             }
-            if (section.getClosesPack() && !open.isEmpty()) {
-                packs.add(new Pack(open.get(0).getPackPosition(), List.copyOf(open), true));
-                open.clear();
+            if (section.getClosesPack() && section.getClosedPackPosition() == StreamChannel.ALL_PACKS) {
+                openPositions.clear();
+            } else if (section.getClosesPack()) {
+                openPositions.remove(section.getClosedPackPosition());
             }
         }
-        if (!open.isEmpty()) {
-            packs.add(new Pack(open.get(0).getPackPosition(), open, false));
-        }
-        return packs;
+        return sectionsByPack.entrySet().stream()
+                .map(entry -> new Pack(entry.getKey(), entry.getValue(), !openPositions.contains(entry.getKey())))
+                .toList();
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.log.ShardLayout;
+import io.varve.engine.state.Decision;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /**
  * R43: removes the objects that a shard's state does not know, once after each adoption or fork. A copy into a used store leaves
@@ -83,14 +85,14 @@ public final class LeftoverSweep {
         String prefix = ShardLayout.getShardPrefix(context.log().shard());
         return store.listPages(
                 prefix,
-                page -> readOpenPackPosition().thenCompose(openPosition -> {
+                page -> readClosedPacks().thenCompose(closedPacks -> {
                     List<String> packNames = new ArrayList<>();
                     page.entries().forEach(entry -> {
                         String name = entry.key().substring(prefix.length());
                         lastListedGeneration = Math.max(
                                 lastListedGeneration,
                                 ShardLayout.parseGeneration(name).orElse(-1L));
-                        if (isUnwrittenPack(name, openPosition)) {
+                        if (isUnwrittenPack(name, closedPacks)) {
                             packNames.add(name);
                         }
                     });
@@ -103,8 +105,8 @@ public final class LeftoverSweep {
     private CompletableFuture<Void> emptyPack(String name) {
         String key = ShardLayout.getObjectKey(context.log().shard(), name);
         return store.readObject(key, new ByteRange.Suffix(1), Priority.BACKGROUND, StoredObject::token)
-                .thenCompose(token -> readOpenPackPosition()
-                        .thenCompose(openPosition -> token.isEmpty() || !isUnwrittenPack(name, openPosition)
+                .thenCompose(token -> readClosedPacks()
+                        .thenCompose(closedPacks -> token.isEmpty() || !isUnwrittenPack(name, closedPacks)
                                 ? completedFuture(null)
                                 : sweeper.requireOwnRoot()
                                         .thenCompose(ignored -> store.swapObject(
@@ -118,11 +120,13 @@ public final class LeftoverSweep {
                                                 swapped.isPresent() ? completedFuture(null) : emptyPack(name))));
     }
 
-    private static boolean isUnwrittenPack(String name, long openPackPosition) {
-        return ShardLayout.parsePackPosition(name).orElse(-1L) >= openPackPosition;
+    private static boolean isUnwrittenPack(String name, LongPredicate closedPacks) {
+        return ShardLayout.parsePackPosition(name)
+                .filter(position -> !closedPacks.test(position))
+                .isPresent();
     }
 
-    private CompletableFuture<Long> readOpenPackPosition() {
-        return context.stateMachine().decide(decision -> decision.getOpenPack().position());
+    private CompletableFuture<LongPredicate> readClosedPacks() {
+        return context.stateMachine().decide(Decision::getClosedPacks);
     }
 }

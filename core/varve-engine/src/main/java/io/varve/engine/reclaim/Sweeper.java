@@ -134,8 +134,7 @@ public final class Sweeper {
         IndexView view = decision.getView();
         return LogRetention.isGarbage(view, checkpoints.getRoot(), name, duplicates.contains(name))
                 || UploadGenerations.isGarbage(view, name)
-                || BlockRegistry.isReleasedPack(
-                        view, name, decision.getOpenPack().position());
+                || BlockRegistry.isReleasedPack(view, name, decision.getClosedPacks());
     }
 
     private CompletableFuture<Void> sweepIndex() {

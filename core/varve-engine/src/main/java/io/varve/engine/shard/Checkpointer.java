@@ -156,7 +156,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
         isRequested = false;
         LogWriter writer = epoch.getWriter();
         epoch.saveDurablePosition();
-        epoch.getPacker().closePack();
+        epoch.getPacker().closePacks();
         long position = writer.getAppendedPosition();
         long slot = writer.startCheckpoint();
         CompletableFuture<Void> settled = epoch.getPacker().awaitOwnPacks();

@@ -99,7 +99,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.stepBytes = options.index().getStepBytes();
         this.writer = new LogWriter(start.stream(), log.shard(), id.number(), start.position(), eventLoop, this);
         // Its writes outlast the epoch, so that a successor need not rebuild the last pack after a handover.
-        this.packer = new Packer(shardLog, writer, index, start.blocks());
+        this.packer = new Packer(
+                shardLog, writer, index, start.blocks(), options.index().fileBytes());
         this.clock = new ShardClock(log.store().getEnvironment(), saved.time(), writer::getOldestWriteNanos);
         this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock());
         WallTime startTime = wallClock.readTime(OptionalLong.empty());
@@ -148,7 +149,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         return new Decision(
                 view,
                 writer.getAppendedPosition() + 1,
-                packer.getOpenPack(),
+                packer,
                 wallClock.readTime(clientTimeMillis),
                 clock.getTimeMillis(),
                 clock.getUptimeMicros(),
@@ -182,8 +183,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     void applyDecision(Decision decision) {
         eventLoop.checkOwnership();
         try {
-            OpenPack pack = decision.getOpenPack();
             if (!decision.getInlineBlocks().isEmpty()) {
+                OpenPack pack = decision.getInlinePack();
                 applyBatch(
                         decision.getBatch(),
                         decision.getLeaseTimeMillis(),
@@ -202,8 +203,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
                         decision.getWallTime(),
                         getEnvironment().nanoTime());
             }
-            if (decision.closesPack()) {
-                packer.closePack();
+            if (decision.closesPacks()) {
+                packer.closePacks();
             }
         } catch (RuntimeException | OutOfMemoryError e) {
             // The index may now differ from the log.
@@ -286,7 +287,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             applyBatch(batch, clock.getTimeMillis(), StreamChannel.InlineBlocks.NONE);
         }
         stopCause = newLossException("the shard is handed over");
-        packer.closePack();
+        packer.closePacks();
         writer.appendRelease();
         return awaitDurable(Long.MAX_VALUE);
     }

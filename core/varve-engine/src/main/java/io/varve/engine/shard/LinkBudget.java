@@ -25,7 +25,7 @@ final class LinkBudget {
     void updateSaturation() {
         boolean isSaturated = epoch.getWriter().isLinkSaturated();
         if (isSaturated && !wasSaturated && epoch.isActive()) {
-            epoch.getPacker().closePack();
+            epoch.getPacker().closePacks();
         }
         wasSaturated = isSaturated;
     }

@@ -1,5 +1,7 @@
 package io.varve.engine.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
@@ -10,7 +12,10 @@ import io.varve.protocol.v1.NewBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input and output of one step of the state machine. A decision reads one state, does not see its own records, and
@@ -19,7 +24,7 @@ import java.util.function.Supplier;
 public final class Decision {
     private final IndexView view;
     private final long logPosition;
-    private final OpenPack openPack;
+    private final OpenPacks openPacks;
     private final WallTime wallTime;
     private final long leaseTimeMillis;
     private final long uptimeMicros;
@@ -28,14 +33,15 @@ public final class Decision {
     private final List<ByteString> inlineBlocks = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
     private String inlineDatabase = "";
+    private @Nullable OpenPack inlinePack;
     private long inlineBytes;
-    private boolean closesPack;
+    private boolean closesPacks;
     private int inlineChecksumSum;
 
     public Decision(
             IndexView view,
             long logPosition,
-            OpenPack openPack,
+            OpenPacks openPacks,
             WallTime wallTime,
             long leaseTimeMillis,
             long uptimeMicros,
@@ -43,7 +49,7 @@ public final class Decision {
             int stepBytes) {
         this.view = view;
         this.logPosition = logPosition;
-        this.openPack = openPack;
+        this.openPacks = openPacks;
         this.wallTime = wallTime;
         this.leaseTimeMillis = leaseTimeMillis;
         this.uptimeMicros = uptimeMicros;
@@ -66,17 +72,24 @@ public final class Decision {
         return logPosition;
     }
 
-    public OpenPack getOpenPack() {
-        return openPack;
+    /** Returns whether a pack has been registered, by its log position. Later decisions do not change the result. */
+    public LongPredicate getClosedPacks() {
+        Set<Long> openPositions = openPacks.copyPositions();
+        return position -> position < logPosition && !openPositions.contains(position);
     }
 
-    /** Has the open pack registered after this decision, so that later ones can release its blocks. */
-    public void closePack() {
-        closesPack = true;
+    /** Returns whether a block of a decision up to the log position {@code position} can be in a pack that is not registered. */
+    public boolean hasOpenPackUpTo(long position) {
+        return openPacks.copyPositions().stream().anyMatch(packPosition -> packPosition <= position);
     }
 
-    public boolean closesPack() {
-        return closesPack;
+    /** Has the open packs registered after this decision, so that later ones can release their blocks. */
+    public void closePacks() {
+        closesPacks = true;
+    }
+
+    public boolean closesPacks() {
+        return closesPacks;
     }
 
     public WallTime getWallTime() {
@@ -110,6 +123,8 @@ public final class Decision {
     /** Adds a block to this decision's segment, and returns the location that it will have in its pack. */
     public BlockLocation addInlineBlock(String database, NewBlock added) {
         inlineDatabase = database;
+        OpenPack openPack = inlinePack == null ? openPacks.selectPack(database) : inlinePack;
+        inlinePack = openPack;
         ByteString block = added.getData();
         BlockLocation location = BlockLocation.newBuilder()
                 .setObject(openPack.name())
@@ -127,6 +142,11 @@ public final class Decision {
     /** Returns the database to which all inline blocks belong. */
     public String getInlineDatabase() {
         return inlineDatabase;
+    }
+
+    /** Returns the pack that the inline blocks join, as it was before them. The decision must have one. */
+    public OpenPack getInlinePack() {
+        return requireNonNull(inlinePack, "inlinePack");
     }
 
     public List<ByteString> getInlineBlocks() {

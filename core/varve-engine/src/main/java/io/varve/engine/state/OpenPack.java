@@ -1,9 +1,9 @@
 package io.varve.engine.state;
 
 /**
- * The pack that the next inline block joins.
+ * A pack that an inline block can join.
  *
- * @param position the log position of the decision with its first block. All packs before it have been registered
+ * @param position the log position of the decision with its first block
  * @param byteCount the size of its blocks so far
  */
 public record OpenPack(long position, String name, int byteCount) {}

@@ -22,6 +22,10 @@ final class OpenSection {
         this.header = header;
     }
 
+    boolean acceptsBlocks(StreamChannel.InlineBlocks inline) {
+        return blocks.isEmpty() || inline.blocks().isEmpty() || inline.packPosition() == header.getPackPosition();
+    }
+
     /** Returns the size of the added decision. */
     int addDecision(long endPosition, ByteString decisionRecords, StreamChannel.InlineBlocks inline) {
         int earlierBytes = recordBytes + blockBytes;

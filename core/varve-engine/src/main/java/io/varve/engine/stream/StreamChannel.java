@@ -29,6 +29,9 @@ public final class StreamChannel {
 
     private record SectionEnd(long position, long slot) {}
 
+    /** No pack has this log position. */
+    public static final long ALL_PACKS = 0;
+
     final Listener listener;
 
     private final StreamWriter writer;
@@ -52,17 +55,20 @@ public final class StreamChannel {
         this.listener = listener;
     }
 
-    /** Appends one decision, which takes one log position. */
+    /** Appends one decision, which takes one log position. A section has blocks of only one pack. */
     public void appendDecision(ByteString records, InlineBlocks blocks) {
         synchronized (writer) {
+            if (openSection != null && !openSection.acceptsBlocks(blocks)) {
+                openSection = null;
+            }
             writer.recordAppend(getOpenSection().addDecision(++appendedPosition, records, blocks));
         }
     }
 
-    /** Appends the decision that registers the open pack. A section has blocks of only one pack. */
-    public void appendPackEnd(ByteString records) {
+    /** Appends the decision that registers the pack at {@code packPosition}, or {@link #ALL_PACKS} that are open. */
+    public void appendPackEnd(ByteString records, long packPosition) {
         synchronized (writer) {
-            getOpenSection().header.setClosesPack(true);
+            getOpenSection().header.setClosesPack(true).setClosedPackPosition(packPosition);
             appendDecision(records, InlineBlocks.NONE);
             endSection();
         }

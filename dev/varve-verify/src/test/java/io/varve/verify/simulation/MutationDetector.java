@@ -37,6 +37,7 @@ public final class MutationDetector {
             ReadLeaseTest.class,
             MarkScenarioTest.class,
             RetentionScenarioTest.class,
+            PackScenarioTest.class,
             RedactionTest.class);
 
     private MutationDetector() {}
