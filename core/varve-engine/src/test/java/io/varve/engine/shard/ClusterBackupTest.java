@@ -508,9 +508,9 @@ class ClusterBackupTest {
         CompletableFuture<BackupReport> run =
                 Backup.createBackup(connection, backup.connectStore("backup"), "", fixture.environment, newProgress());
         fixture.environment.runFor(Duration.ofSeconds(5));
-        byte[] content = new byte[1_000_000];
+        byte[] content = new byte[500_000];
         new Random(1).nextBytes(content);
-        for (int count = 0; isPackStored && count < 3; count++) {
+        for (int count = 0; isPackStored && count < 17; count++) {
             Request.Builder filler = fixture.newCommit();
             filler.getCommitBuilder().getChangesBuilder(0).addAddedBlocks(BlockCodec.compressBlock(content));
             node.execute(filler);
