@@ -1,5 +1,6 @@
 """Reads a typed table, whose blocks nodes decode."""
 
+import copy
 import functools
 from collections import deque
 from collections.abc import AsyncGenerator, Iterator, Sequence
@@ -13,6 +14,7 @@ from varve._runner import BlockingRunner, Runner, complete_coroutine
 from varve._types import estimate_null_bytes
 from varve.errors import InvalidRequestError
 from varve.v1.failure_pb2 import INVALID_ARGUMENT, Failure
+from varve.v1.filter_pb2 import KeyFilter, PlanScan
 from varve.v1.read_pb2 import BlockDescriptor, ListBlocks
 from varve.v1.rows_pb2 import ReadRows
 from varve.v1.service_pb2 import Request
@@ -20,6 +22,7 @@ from varve.v1.service_pb2 import Request
 _MAX_PREFETCH_BYTES = 32 << 20
 _MAX_PREFETCH_BLOCK_COUNT = 32
 _MAX_NULL_BYTES = 16 << 20
+_MAX_PLAN_LENGTH = 2 << 20
 
 
 def is_typed_table(metadata: bytes) -> bool:
@@ -35,30 +38,45 @@ def check_typed_table(table: str, metadata: bytes) -> None:
 class TableReader:
     """One table in one version."""
 
-    def __init__(self, runner: Runner, database: str, version: int, table: str) -> None:
+    def __init__(self, runner: Runner, database: str, version: int, table: str, metadata: bytes | None = None) -> None:
         self._runner = runner
         self._database = database
         self._version = version
-        self._table = table
-        self._metadata: bytes | None = None
+        self.table = table
+        self._metadata = metadata
+        self._filter: KeyFilter | None = None
         self._schema: pa.Schema | None = None
+
+    def with_runner(self, runner: Runner) -> "TableReader":
+        reader = copy.copy(self)
+        reader._runner = runner
+        return reader
 
     async def get_metadata(self) -> bytes:
         if self._metadata is None:
-            listing = ListBlocks(version=self._version, table=self._table, limit=1)
+            listing = ListBlocks(version=self._version, table=self.table, limit=1)
             response = await self._runner.send_read(Request(database=self._database, list_blocks=listing))
             self._metadata = response.block_page.table.metadata
         return self._metadata
 
     async def get_schema(self, columns: Sequence[str] | None = None) -> pa.Schema:
         if self._schema is None:
-            check_typed_table(self._table, await self.get_metadata())
-            response = await self._runner.send_read(self._create_read(block_id=0, columns=[], first_row=0))
+            check_typed_table(self.table, await self.get_metadata())
+            response = await self._runner.send_read(self._create_read(block_id=0, columns=[]))
             self._schema = decompress_batch(response.row_page.compressed_rows).schema
         return self._schema if columns is None else pa.schema(map(self._schema.field, columns))
 
+    async def apply_plan(self, plan: str, stub_name: str) -> None:
+        """Makes later listings and scans skip rows that the query with DuckDB's `plan` does not need."""
+        if len(plan) <= _MAX_PLAN_LENGTH:
+            scan = PlanScan(version=self._version, table=self.table, duckdb_plan=plan, stub_name=stub_name)
+            key_filter = (await self._runner.send_read(Request(database=self._database, plan_scan=scan))).key_filter
+            self._filter = key_filter if key_filter.ByteSize() else None
+
     async def list_blocks(self) -> AsyncGenerator[BlockDescriptor, None]:
-        listing = ListBlocks(version=self._version, table=self._table, accepts_deletion_vectors=True)
+        listing = ListBlocks(
+            version=self._version, table=self.table, accepts_deletion_vectors=True, filter=self._filter
+        )
         request = Request(database=self._database, list_blocks=listing)
         while True:
             page = (await self._runner.send_read(request)).block_page
@@ -66,7 +84,7 @@ class TableReader:
                 yield block
             if not page.has_more:
                 return
-            request.list_blocks.after_block_id = page.blocks[-1].id
+            request.list_blocks.after_block_id = page.last_block_id or page.blocks[-1].id
 
     def open_blocking_reader(self, columns: Sequence[str] | None) -> pa.RecordBatchReader:
         assert isinstance(self._runner, BlockingRunner)
@@ -79,12 +97,13 @@ class TableReader:
     async def _generate_batches(self, columns: Sequence[str] | None) -> AsyncGenerator[pa.RecordBatch, None]:
         schema = await self.get_schema(columns)
         reads: deque[tuple[int, Future[list[pa.RecordBatch]]]] = deque()
+        column_share = len(schema) / len(await self.get_schema())
         async for block in self.list_blocks():
             if not schema.names:
                 yield _create_batch_without_columns(_get_row_count(block))
                 continue
             read = self._runner.session.start_call(functools.partial(self._read_block, block, schema.names))
-            reads.append((block.uncompressed_size, read))
+            reads.append((int(block.uncompressed_size * column_share), read))
             while len(reads) > _MAX_PREFETCH_BLOCK_COUNT or sum(size for size, _ in reads) > _MAX_PREFETCH_BYTES:
                 for batch in _add_null_columns(await self._runner.wait_for_future(reads.popleft()[1]), schema):
                     yield batch
@@ -93,25 +112,30 @@ class TableReader:
                 yield batch
 
     async def _read_block(self, block: BlockDescriptor, columns: list[str]) -> list[pa.RecordBatch]:
-        batches = []
-        first_row = 0
-        while first_row < _get_row_count(block):
-            read = self._create_read(block.id, columns, first_row)
-            page = (await self._runner.session.router.send_read(read)).row_page
+        batches: list[pa.RecordBatch] = []
+        request = self._create_read(block.id, columns)
+        read = request.read_rows
+        if self._filter is not None:
+            read.filter.CopyFrom(self._filter)
+        if block.HasField("head") and (self._filter is not None or len(columns) < len(self._schema or ())):
+            read.head.CopyFrom(block.head)
+        row_count = _get_row_count(block)
+        while read.first_row < row_count:
+            page = (await self._runner.session.router.send_read(request)).row_page
+            row_count = page.total_row_count
             if not page.compressed_rows:
-                return [_create_batch_without_columns(_get_row_count(block))]
+                return [_create_batch_without_columns(row_count)]
             batches.append(decompress_batch(page.compressed_rows))
-            first_row += batches[-1].num_rows
+            read.first_row += batches[-1].num_rows
         return batches
 
-    def _create_read(self, block_id: int, columns: list[str], first_row: int) -> Request:
+    def _create_read(self, block_id: int, columns: list[str]) -> Request:
         read = ReadRows(
             version=self._version,
-            table=self._table,
+            table=self.table,
             block_id=block_id,
             table_metadata=self._metadata,
             columns=columns,
-            first_row=first_row,
         )
         return Request(database=self._database, read_rows=read)
 

@@ -1,8 +1,6 @@
 """Runs a query in this process, with DuckDB."""
 
 import contextlib
-import json
-import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -12,25 +10,20 @@ import pyarrow.compute as pc
 import pyarrow.dataset
 from duckdb.sqltypes import DuckDBPyType
 
+from varve._duckdb import STUB_LIMIT, DuckDb, get_input_type, parse_query, plan_scans
 from varve._parameters import check_parameter, convert_parameter
 from varve._runner import complete_coroutine
 from varve._scan import TableReader
-from varve._types import cast_columns, map_leaf_types
+from varve._types import cast_columns
 
 # DuckDB scans the first column if it needs none. No real column has such a long name.
 _PLACEHOLDER = pa.field("_" * 256, pa.bool_())
-# DuckDB reads no decimal of 256 bits, and cuts off the nanoseconds of a time with a zone. A cast fails instead.
-_INPUT_TYPES = {pa.decimal256(39, 0): pa.decimal128(38, 0), pa.timestamp("ns", "UTC"): pa.timestamp("us", "UTC")}
 # DuckDB's Arrow export drops the zone, returns its internal bytes, or wraps around.
 _LOSSY_RESULT_TYPES = frozenset({"time with time zone", "bit", "bignum", "uhugeint"})
 # The export overflows from this hour on. The text of a value shows the hours of its intervals at any depth.
 _INTERVAL_OVERFLOW_CHECK = (
     r"list_max(regexp_extract_all(#{position}::VARCHAR, '(\d+):\d\d:\d\d', 1)::DOUBLE[]) >= 2562047"
 )
-
-
-def _get_input_type(source: pa.DataType) -> pa.DataType:
-    return map_leaf_types(source, lambda leaf: _INPUT_TYPES.get(leaf, leaf))
 
 
 class _Scanner(NamedTuple):
@@ -47,22 +40,21 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
         self._reader = reader
         self._errors = errors
         fields = complete_coroutine(reader.get_schema())
-        self._schema = pa.schema([_PLACEHOLDER, *(field.with_type(_get_input_type(field.type)) for field in fields)])
+        self._schema = pa.schema([_PLACEHOLDER, *(field.with_type(get_input_type(field.type)) for field in fields)])
 
     @property
     def schema(self) -> pa.Schema:
         return self._schema
 
     def scanner(self, columns: list[str] | None = None, filter: object = None) -> _Scanner:
-        if filter is not None:
-            raise NotImplementedError(f"DuckDB passed the filter {filter} to a scan; expected none")
+        # Only the optional filter of an ORDER BY with a LIMIT passes the view's LIMIT, and the sort repeats it.
         schema = pa.schema(map(self._schema.field, columns or self._schema.names))
         return _Scanner(pa.RecordBatchReader.from_batches(schema, self._scan_batches(schema.names)))
 
     def _scan_batches(self, columns: list[str]) -> Iterator[pa.RecordBatch]:
         try:
             for batch in self._reader.open_blocking_reader([name for name in columns if name != _PLACEHOLDER.name]):
-                batch = cast_columns(batch, _get_input_type)
+                batch = cast_columns(batch, get_input_type)
                 yield batch.append_column(_PLACEHOLDER, pa.nulls(len(batch), _PLACEHOLDER.type)).select(columns)
         except Exception as error:
             # DuckDB keeps only its text.
@@ -86,12 +78,9 @@ class Query:
         self._connection: duckdb.DuckDBPyConnection | None = None
 
     def fetch_result(self) -> pa.Table:
-        with (
-            tempfile.TemporaryDirectory(prefix="varve-sql-") as directory,
-            duckdb.connect(config={"autoinstall_known_extensions": False, "temp_directory": directory}) as connection,
-        ):
-            self._connection = connection
-            return self._execute_query(connection)
+        with contextlib.closing(DuckDb.open()) as database:
+            self._connection = database.connection
+            return self._execute_query(database.connection)
 
     def interrupt(self) -> None:
         if self._connection is not None:
@@ -100,16 +89,16 @@ class Query:
 
     def _execute_query(self, connection: duckdb.DuckDBPyConnection) -> pa.Table:
         errors: list[Exception] = []
-        # Arrow compares NaN differently, so no filter may reach a scan. The views' LIMIT stops the other filters.
-        connection.execute(
-            "SET disabled_optimizers = 'join_filter_pushdown'; SET Calendar = 'gregorian';"
-            "SET TimeZone = 'UTC'; SET python_enable_replacements = false; SET enable_external_access = false"
-        )
         for value in self._parameters.values() if isinstance(self._parameters, dict) else self._parameters:
             check_parameter(connection, value)
-        for name in _select_tables(connection, self._text, list(self._tables)):
-            dataset = connection.from_arrow(_TableDataset(self._tables[name], errors))
-            dataset.limit(1 << 61).select(f"* EXCLUDE ({_PLACEHOLDER.name})").create_view(name, replace=False)
+        nodes = parse_query(connection, self._text)
+        readers = {name: self._tables[name] for name in _select_tables(nodes, list(self._tables))}
+        for name, reader in readers.items():
+            # Arrow compares NaN differently, so the LIMIT keeps the query's predicates out of the scan.
+            dataset = connection.from_arrow(_TableDataset(reader, errors)).limit(STUB_LIMIT)
+            dataset.select(f"* EXCLUDE ({_PLACEHOLDER.name})").create_view(name, replace=False)
+        if readers:
+            plan_scans(connection, self._text, self._parameters, readers)
         try:
             return self._fetch_exact_result(connection)
         except (duckdb.Error, OSError):
@@ -144,23 +133,11 @@ def _list_scalar_types(result_type: DuckDBPyType) -> set[str]:
     return {name for child in children for name in _list_scalar_types(child)}
 
 
-def _select_tables(connection: duckdb.DuckDBPyConnection, query: str, tables: list[str]) -> set[str]:
-    """Returns those of `tables` that `query` may read. A name matches regardless of case unless it matches exactly."""
-    names: set[str] = set()
-
-    def visit_node(node: dict[str, Any]) -> dict[str, Any]:
-        if node.get("type") == "BASE_TABLE":
-            names.add(node["table_name"])
-        elif node.get("type") == "SHOW_REF" and not node["query"]:
-            names.update(tables)
-        return node
-
-    [(text,)] = connection.execute("SELECT json_serialize_sql(?)", [query]).fetchall()
-    tree = json.loads(text, object_hook=visit_node)
-    if tree["error"] and tree["error_type"] == "parser":
-        raise duckdb.ParserException(tree["error_message"])
-    if tree["error"] or len(tree["statements"]) != 1:
-        raise duckdb.ParserException("The query is not one SELECT statement")
+def _select_tables(nodes: list[dict[str, Any]], tables: list[str]) -> set[str]:
+    """Returns those of `tables` that a query may read. A name matches regardless of case unless it matches exactly."""
+    names = {node["table_name"] for node in nodes if node.get("type") == "BASE_TABLE"}
+    if any(node.get("type") == "SHOW_REF" and not node["query"] for node in nodes):
+        names.update(tables)
     return {
         table
         for name in names

@@ -50,9 +50,13 @@ class Snapshot(_Wrapper[aio.Snapshot]):
     get_table_metadata = _make_blocking(aio.Snapshot.get_table_metadata)
     read_block = _make_blocking(aio.Snapshot.read_block)
 
-    def scan_table(self, table: str, columns: Sequence[str] | None = None) -> pa.RecordBatchReader:
-        """Streams the rows in order, in bounded memory."""
-        return self._delegate._open_table(table).open_blocking_reader(columns)
+    def scan_table(
+        self, table: str, columns: Sequence[str] | None = None, *, filter: str | None = None
+    ) -> pa.RecordBatchReader:
+        """Streams the rows in order, in bounded memory. `filter` is an SQL predicate on any of the table's columns."""
+        reader = self._delegate._open_table(table)
+        batches = ResultIterator(self._delegate._scan_rows(reader, columns, filter))
+        return pa.RecordBatchReader.from_batches(complete_coroutine(reader.get_schema(columns)), batches)
 
     def list_blocks(self, table: str) -> Iterator[BlockInfo]:
         return ResultIterator(self._delegate.list_blocks(table))

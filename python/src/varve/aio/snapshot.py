@@ -32,13 +32,16 @@ class Snapshot:
     async def get_schema(self, table: str) -> pa.Schema:
         return await self._open_table(table).get_schema()
 
-    def scan_table(self, table: str, columns: Sequence[str] | None = None) -> AsyncIterator[pa.RecordBatch]:
-        """Streams the rows in order, in bounded memory."""
-        return self._open_table(table).scan_columns(columns)
+    def scan_table(
+        self, table: str, columns: Sequence[str] | None = None, *, filter: str | None = None
+    ) -> AsyncIterator[pa.RecordBatch]:
+        """Streams the rows in order, in bounded memory. `filter` is an SQL predicate on any of the table's columns."""
+        return self._scan_rows(self._open_table(table), columns, filter)
 
-    async def read_table(self, table: str, columns: Sequence[str] | None = None) -> Rows:
+    async def read_table(self, table: str, columns: Sequence[str] | None = None, *, filter: str | None = None) -> Rows:
+        """Returns all rows of `scan_table`."""
         reader = self._open_table(table)
-        batches = [batch async for batch in reader.scan_columns(columns)]
+        batches = [batch async for batch in self._scan_rows(reader, columns, filter)]
         return Rows(pa.Table.from_batches(batches, await reader.get_schema(columns)), self.version)
 
     async def sql(self, query: str, parameters: Sequence[object] | Mapping[str, object] = ()) -> Rows:
@@ -46,12 +49,14 @@ class Snapshot:
         # Workers that only write need not load DuckDB.
         from varve._sql import Query
 
-        names = [table.name async for table in self._list_descriptors() if is_typed_table(table.metadata)]
         # DuckDB's own threads read the tables.
         runner = BlockingRunner(self._runner.session)
-        execution = Query(
-            query, parameters, {name: TableReader(runner, self._database, self.version, name) for name in names}
-        )
+        readers = {
+            table.name: TableReader(runner, self._database, self.version, table.name, table.metadata)
+            async for table in self._list_descriptors()
+            if is_typed_table(table.metadata)
+        }
+        execution = Query(query, parameters, readers)
         try:
             return Rows(await self._runner.run_function(execution.fetch_result), self.version)
         finally:
@@ -95,6 +100,17 @@ class Snapshot:
             message = f"Block {block_id} of table '{table}' does not match its content hash"
             raise RejectedError(Failure(code=CORRUPT_DATA, message=message))
         return content
+
+    def _scan_rows(
+        self, reader: TableReader, columns: Sequence[str] | None, predicate: str | None
+    ) -> AsyncResultIterator[pa.RecordBatch]:
+        if predicate is None:
+            return reader.scan_columns(columns)
+        if not isinstance(predicate, str):
+            raise TypeError(f"filter is a {type(predicate).__name__}; expected the text of an SQL predicate")
+        from varve._predicate import scan_matching_rows
+
+        return AsyncResultIterator(scan_matching_rows(self._runner, reader, columns, predicate))
 
     def _open_table(self, table: str) -> TableReader:
         return TableReader(self._runner, self._database, self.version, table)

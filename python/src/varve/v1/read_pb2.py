@@ -23,10 +23,11 @@ _sym_db = _symbol_database.Default()
 
 
 from varve.v1 import commit_pb2 as varve_dot_v1_dot_commit__pb2
+from varve.v1 import filter_pb2 as varve_dot_v1_dot_filter__pb2
 from varve.v1 import policy_pb2 as varve_dot_v1_dot_policy__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/read.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\x1a\x15varve/v1/policy.proto\"m\n\x0bGetSnapshot\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x17\n\ras_of_time_ms\x18\x02 \x01(\x03H\x00\x12\r\n\x03tag\x18\x03 \x01(\tH\x00\x12\x17\n\x0c\x61s_of_age_ms\x18\xd2\x01 \x01(\rH\x00\x42\n\n\x08selector\"\x85\x01\n\x12SnapshotDescriptor\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x14\n\x0b\x61ge_time_ms\x18\x8e\x02 \x01(\x03\x12\x18\n\x0frestore_version\x18\xcb\x02 \x01(\x04\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04J\x06\x08\xca\x02\x10\xcb\x02\"A\n\nListTables\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x61\x66ter_table\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\"H\n\tTablePage\x12)\n\x06tables\x18\x01 \x03(\x0b\x32\x19.varve.v1.TableDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"1\n\x0fTableDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08metadata\x18\x02 \x01(\x0c\"v\n\nListBlocks\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x16\n\x0e\x61\x66ter_block_id\x18\x03 \x01(\x04\x12\r\n\x05limit\x18\x04 \x01(\r\x12!\n\x18\x61\x63\x63\x65pts_deletion_vectors\x18\x84\x02 \x01(\x08\"\x8d\x01\n\tBlockPage\x12)\n\x06\x62locks\x18\x01 \x03(\x0b\x32\x19.varve.v1.BlockDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\x12(\n\x05table\x18\x03 \x01(\x0b\x32\x19.varve.v1.TableDescriptor\x12\x19\n\x10table_generation\x18\x96\x01 \x01(\x0c\"\xe5\x01\n\x0f\x42lockDescriptor\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x15\n\radded_version\x18\x02 \x01(\x04\x12\x14\n\x0c\x63ontent_hash\x18\x03 \x01(\x0c\x12\x19\n\x11uncompressed_size\x18\x04 \x01(\r\x12\x13\n\x0bstored_size\x18\x05 \x01(\r\x12\x10\n\x08metadata\x18\x06 \x01(\x0c\x12#\n\x04head\x18\x07 \x01(\x0b\x32\x15.varve.v1.StoredRange\x12\x32\n\x0f\x64\x65letion_vector\x18\x84\x02 \x01(\x0b\x32\x18.varve.v1.DeletionVector\"/\n\x0e\x44\x65letionVector\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04rows\x18\x02 \x03(\r\"\xba\x01\n\tReadBlock\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x17\n\x0fmax_stored_size\x18\x04 \x01(\r\x12\x18\n\x10\x61\x63\x63\x65pts_sections\x18\x05 \x01(\x08\x12%\n\x06ranges\x18\x06 \x03(\x0b\x32\x15.varve.v1.StoredRange\x12!\n\x18\x61\x63\x63\x65pts_deletion_vectors\x18\x84\x02 \x01(\x08\"F\n\x0c\x42lockContent\x12(\n\x05\x62lock\x18\x01 \x01(\x0b\x32\x19.varve.v1.BlockDescriptor\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\"q\n\x0bListHistory\x12\x13\n\x0bmin_version\x18\x01 \x01(\x04\x12\x18\n\x0bmax_version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x14\n\x0coldest_first\x18\x04 \x01(\x08\x42\x0e\n\x0c_max_version\"F\n\x0bHistoryPage\x12%\n\tmanifests\x18\x01 \x03(\x0b\x32\x12.varve.v1.Manifest\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"\xfd\x01\n\x08Manifest\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x03 \x01(\t\x12\x17\n\x0fidempotency_key\x18\x04 \x01(\t\x12\x0f\n\x07message\x18\x05 \x01(\t\x12$\n\x06tables\x18\x06 \x03(\x0b\x32\x14.varve.v1.TableDelta\x12\x14\n\x0clog_position\x18\x07 \x01(\x04\x12\x1d\n\x10restored_version\x18\x08 \x01(\x04H\x00\x88\x01\x01\x12\x1a\n\x12max_commit_time_ms\x18\t \x01(\x03\x42\x13\n\x11_restored_version\"\xa5\x02\n\nTableDelta\x12\r\n\x05table\x18\x01 \x01(\t\x12\x16\n\x0e\x66irst_block_id\x18\x02 \x01(\x04\x12\x19\n\x11\x61\x64\x64\x65\x64_block_count\x18\x03 \x01(\r\x12\x19\n\x11removed_block_ids\x18\x04 \x03(\x04\x12\x0f\n\x07\x63reated\x18\x05 \x01(\x08\x12\x11\n\ttruncated\x18\x06 \x01(\x08\x12\x0f\n\x07\x64ropped\x18\x07 \x01(\x08\x12\x18\n\x10metadata_changed\x18\x08 \x01(\x08\x12\x1c\n\x14inserted_block_count\x18\t \x01(\r\x12\x19\n\x10marked_block_ids\x18\x84\x02 \x03(\x04\x12\x19\n\x10marked_row_count\x18\x85\x02 \x01(\r\x12\x17\n\x0erows_unchanged\x18\x86\x02 \x01(\x08\"\xae\x01\n\rListDatabases\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x16\n\x0e\x61\x66ter_database\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x12\n\nwith_usage\x18\x04 \x01(\x08\x12\x1b\n\x13only_auto_compacted\x18\x05 \x01(\x08\x12\x0e\n\x06prefix\x18\x06 \x01(\t\x12&\n\x05scope\x18\x07 \x01(\x0b\x32\x17.varve.v1.DatabaseScope\"0\n\rDatabaseScope\x12\r\n\x05names\x18\x01 \x03(\t\x12\x10\n\x08prefixes\x18\x02 \x03(\t\"Q\n\x0c\x44\x61tabasePage\x12/\n\tdatabases\x18\x01 \x03(\x0b\x32\x1c.varve.v1.DatabaseDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"u\n\x12\x44\x61tabaseDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x03 \x01(\x03\x12(\n\x05usage\x18\x04 \x01(\x0b\x32\x19.varve.v1.UsageDescriptorB#\n\x14io.varve.protocol.v1B\tReadProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/read.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\x1a\x15varve/v1/filter.proto\x1a\x15varve/v1/policy.proto\"m\n\x0bGetSnapshot\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x17\n\ras_of_time_ms\x18\x02 \x01(\x03H\x00\x12\r\n\x03tag\x18\x03 \x01(\tH\x00\x12\x17\n\x0c\x61s_of_age_ms\x18\xd2\x01 \x01(\rH\x00\x42\n\n\x08selector\"\x85\x01\n\x12SnapshotDescriptor\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x14\n\x0b\x61ge_time_ms\x18\x8e\x02 \x01(\x03\x12\x18\n\x0frestore_version\x18\xcb\x02 \x01(\x04\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04J\x06\x08\xca\x02\x10\xcb\x02\"A\n\nListTables\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x61\x66ter_table\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\"H\n\tTablePage\x12)\n\x06tables\x18\x01 \x03(\x0b\x32\x19.varve.v1.TableDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"1\n\x0fTableDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08metadata\x18\x02 \x01(\x0c\"\x9c\x01\n\nListBlocks\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x16\n\x0e\x61\x66ter_block_id\x18\x03 \x01(\x04\x12\r\n\x05limit\x18\x04 \x01(\r\x12!\n\x18\x61\x63\x63\x65pts_deletion_vectors\x18\x84\x02 \x01(\x08\x12$\n\x06\x66ilter\x18\xfa\x01 \x01(\x0b\x32\x13.varve.v1.KeyFilter\"\xa5\x01\n\tBlockPage\x12)\n\x06\x62locks\x18\x01 \x03(\x0b\x32\x19.varve.v1.BlockDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\x12(\n\x05table\x18\x03 \x01(\x0b\x32\x19.varve.v1.TableDescriptor\x12\x19\n\x10table_generation\x18\x96\x01 \x01(\x0c\x12\x16\n\rlast_block_id\x18\xfa\x01 \x01(\x04\"\xe5\x01\n\x0f\x42lockDescriptor\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x15\n\radded_version\x18\x02 \x01(\x04\x12\x14\n\x0c\x63ontent_hash\x18\x03 \x01(\x0c\x12\x19\n\x11uncompressed_size\x18\x04 \x01(\r\x12\x13\n\x0bstored_size\x18\x05 \x01(\r\x12\x10\n\x08metadata\x18\x06 \x01(\x0c\x12#\n\x04head\x18\x07 \x01(\x0b\x32\x15.varve.v1.StoredRange\x12\x32\n\x0f\x64\x65letion_vector\x18\x84\x02 \x01(\x0b\x32\x18.varve.v1.DeletionVector\"/\n\x0e\x44\x65letionVector\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04rows\x18\x02 \x03(\r\"\xba\x01\n\tReadBlock\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x17\n\x0fmax_stored_size\x18\x04 \x01(\r\x12\x18\n\x10\x61\x63\x63\x65pts_sections\x18\x05 \x01(\x08\x12%\n\x06ranges\x18\x06 \x03(\x0b\x32\x15.varve.v1.StoredRange\x12!\n\x18\x61\x63\x63\x65pts_deletion_vectors\x18\x84\x02 \x01(\x08\"F\n\x0c\x42lockContent\x12(\n\x05\x62lock\x18\x01 \x01(\x0b\x32\x19.varve.v1.BlockDescriptor\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\"q\n\x0bListHistory\x12\x13\n\x0bmin_version\x18\x01 \x01(\x04\x12\x18\n\x0bmax_version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x14\n\x0coldest_first\x18\x04 \x01(\x08\x42\x0e\n\x0c_max_version\"F\n\x0bHistoryPage\x12%\n\tmanifests\x18\x01 \x03(\x0b\x32\x12.varve.v1.Manifest\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"\xfd\x01\n\x08Manifest\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x03 \x01(\t\x12\x17\n\x0fidempotency_key\x18\x04 \x01(\t\x12\x0f\n\x07message\x18\x05 \x01(\t\x12$\n\x06tables\x18\x06 \x03(\x0b\x32\x14.varve.v1.TableDelta\x12\x14\n\x0clog_position\x18\x07 \x01(\x04\x12\x1d\n\x10restored_version\x18\x08 \x01(\x04H\x00\x88\x01\x01\x12\x1a\n\x12max_commit_time_ms\x18\t \x01(\x03\x42\x13\n\x11_restored_version\"\xa5\x02\n\nTableDelta\x12\r\n\x05table\x18\x01 \x01(\t\x12\x16\n\x0e\x66irst_block_id\x18\x02 \x01(\x04\x12\x19\n\x11\x61\x64\x64\x65\x64_block_count\x18\x03 \x01(\r\x12\x19\n\x11removed_block_ids\x18\x04 \x03(\x04\x12\x0f\n\x07\x63reated\x18\x05 \x01(\x08\x12\x11\n\ttruncated\x18\x06 \x01(\x08\x12\x0f\n\x07\x64ropped\x18\x07 \x01(\x08\x12\x18\n\x10metadata_changed\x18\x08 \x01(\x08\x12\x1c\n\x14inserted_block_count\x18\t \x01(\r\x12\x19\n\x10marked_block_ids\x18\x84\x02 \x03(\x04\x12\x19\n\x10marked_row_count\x18\x85\x02 \x01(\r\x12\x17\n\x0erows_unchanged\x18\x86\x02 \x01(\x08\"\xae\x01\n\rListDatabases\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x16\n\x0e\x61\x66ter_database\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x12\n\nwith_usage\x18\x04 \x01(\x08\x12\x1b\n\x13only_auto_compacted\x18\x05 \x01(\x08\x12\x0e\n\x06prefix\x18\x06 \x01(\t\x12&\n\x05scope\x18\x07 \x01(\x0b\x32\x17.varve.v1.DatabaseScope\"0\n\rDatabaseScope\x12\r\n\x05names\x18\x01 \x03(\t\x12\x10\n\x08prefixes\x18\x02 \x03(\t\"Q\n\x0c\x44\x61tabasePage\x12/\n\tdatabases\x18\x01 \x03(\x0b\x32\x1c.varve.v1.DatabaseDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"u\n\x12\x44\x61tabaseDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x03 \x01(\x03\x12(\n\x05usage\x18\x04 \x01(\x0b\x32\x19.varve.v1.UsageDescriptorB#\n\x14io.varve.protocol.v1B\tReadProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -34,42 +35,42 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'varve.v1.read_pb2', _global
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\024io.varve.protocol.v1B\tReadProtoP\001'
-  _globals['_GETSNAPSHOT']._serialized_start=79
-  _globals['_GETSNAPSHOT']._serialized_end=188
-  _globals['_SNAPSHOTDESCRIPTOR']._serialized_start=191
-  _globals['_SNAPSHOTDESCRIPTOR']._serialized_end=324
-  _globals['_LISTTABLES']._serialized_start=326
-  _globals['_LISTTABLES']._serialized_end=391
-  _globals['_TABLEPAGE']._serialized_start=393
-  _globals['_TABLEPAGE']._serialized_end=465
-  _globals['_TABLEDESCRIPTOR']._serialized_start=467
-  _globals['_TABLEDESCRIPTOR']._serialized_end=516
-  _globals['_LISTBLOCKS']._serialized_start=518
-  _globals['_LISTBLOCKS']._serialized_end=636
-  _globals['_BLOCKPAGE']._serialized_start=639
-  _globals['_BLOCKPAGE']._serialized_end=780
-  _globals['_BLOCKDESCRIPTOR']._serialized_start=783
-  _globals['_BLOCKDESCRIPTOR']._serialized_end=1012
-  _globals['_DELETIONVECTOR']._serialized_start=1014
-  _globals['_DELETIONVECTOR']._serialized_end=1061
-  _globals['_READBLOCK']._serialized_start=1064
-  _globals['_READBLOCK']._serialized_end=1250
-  _globals['_BLOCKCONTENT']._serialized_start=1252
-  _globals['_BLOCKCONTENT']._serialized_end=1322
-  _globals['_LISTHISTORY']._serialized_start=1324
-  _globals['_LISTHISTORY']._serialized_end=1437
-  _globals['_HISTORYPAGE']._serialized_start=1439
-  _globals['_HISTORYPAGE']._serialized_end=1509
-  _globals['_MANIFEST']._serialized_start=1512
-  _globals['_MANIFEST']._serialized_end=1765
-  _globals['_TABLEDELTA']._serialized_start=1768
-  _globals['_TABLEDELTA']._serialized_end=2061
-  _globals['_LISTDATABASES']._serialized_start=2064
-  _globals['_LISTDATABASES']._serialized_end=2238
-  _globals['_DATABASESCOPE']._serialized_start=2240
-  _globals['_DATABASESCOPE']._serialized_end=2288
-  _globals['_DATABASEPAGE']._serialized_start=2290
-  _globals['_DATABASEPAGE']._serialized_end=2371
-  _globals['_DATABASEDESCRIPTOR']._serialized_start=2373
-  _globals['_DATABASEDESCRIPTOR']._serialized_end=2490
+  _globals['_GETSNAPSHOT']._serialized_start=102
+  _globals['_GETSNAPSHOT']._serialized_end=211
+  _globals['_SNAPSHOTDESCRIPTOR']._serialized_start=214
+  _globals['_SNAPSHOTDESCRIPTOR']._serialized_end=347
+  _globals['_LISTTABLES']._serialized_start=349
+  _globals['_LISTTABLES']._serialized_end=414
+  _globals['_TABLEPAGE']._serialized_start=416
+  _globals['_TABLEPAGE']._serialized_end=488
+  _globals['_TABLEDESCRIPTOR']._serialized_start=490
+  _globals['_TABLEDESCRIPTOR']._serialized_end=539
+  _globals['_LISTBLOCKS']._serialized_start=542
+  _globals['_LISTBLOCKS']._serialized_end=698
+  _globals['_BLOCKPAGE']._serialized_start=701
+  _globals['_BLOCKPAGE']._serialized_end=866
+  _globals['_BLOCKDESCRIPTOR']._serialized_start=869
+  _globals['_BLOCKDESCRIPTOR']._serialized_end=1098
+  _globals['_DELETIONVECTOR']._serialized_start=1100
+  _globals['_DELETIONVECTOR']._serialized_end=1147
+  _globals['_READBLOCK']._serialized_start=1150
+  _globals['_READBLOCK']._serialized_end=1336
+  _globals['_BLOCKCONTENT']._serialized_start=1338
+  _globals['_BLOCKCONTENT']._serialized_end=1408
+  _globals['_LISTHISTORY']._serialized_start=1410
+  _globals['_LISTHISTORY']._serialized_end=1523
+  _globals['_HISTORYPAGE']._serialized_start=1525
+  _globals['_HISTORYPAGE']._serialized_end=1595
+  _globals['_MANIFEST']._serialized_start=1598
+  _globals['_MANIFEST']._serialized_end=1851
+  _globals['_TABLEDELTA']._serialized_start=1854
+  _globals['_TABLEDELTA']._serialized_end=2147
+  _globals['_LISTDATABASES']._serialized_start=2150
+  _globals['_LISTDATABASES']._serialized_end=2324
+  _globals['_DATABASESCOPE']._serialized_start=2326
+  _globals['_DATABASESCOPE']._serialized_end=2374
+  _globals['_DATABASEPAGE']._serialized_start=2376
+  _globals['_DATABASEPAGE']._serialized_end=2457
+  _globals['_DATABASEDESCRIPTOR']._serialized_start=2459
+  _globals['_DATABASEDESCRIPTOR']._serialized_end=2576
 # @@protoc_insertion_point(module_scope)

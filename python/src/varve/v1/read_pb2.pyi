@@ -1,4 +1,5 @@
 from varve.v1 import commit_pb2 as _commit_pb2
+from varve.v1 import filter_pb2 as _filter_pb2
 from varve.v1 import policy_pb2 as _policy_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
@@ -60,30 +61,34 @@ class TableDescriptor(_message.Message):
     def __init__(self, name: _Optional[str] = ..., metadata: _Optional[bytes] = ...) -> None: ...
 
 class ListBlocks(_message.Message):
-    __slots__ = ("version", "table", "after_block_id", "limit", "accepts_deletion_vectors")
+    __slots__ = ("version", "table", "after_block_id", "limit", "accepts_deletion_vectors", "filter")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     AFTER_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_DELETION_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     after_block_id: int
     limit: int
     accepts_deletion_vectors: bool
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., after_block_id: _Optional[int] = ..., limit: _Optional[int] = ..., accepts_deletion_vectors: bool = ...) -> None: ...
+    filter: _filter_pb2.KeyFilter
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., after_block_id: _Optional[int] = ..., limit: _Optional[int] = ..., accepts_deletion_vectors: bool = ..., filter: _Optional[_Union[_filter_pb2.KeyFilter, _Mapping]] = ...) -> None: ...
 
 class BlockPage(_message.Message):
-    __slots__ = ("blocks", "has_more", "table", "table_generation")
+    __slots__ = ("blocks", "has_more", "table", "table_generation", "last_block_id")
     BLOCKS_FIELD_NUMBER: _ClassVar[int]
     HAS_MORE_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     TABLE_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    LAST_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     blocks: _containers.RepeatedCompositeFieldContainer[BlockDescriptor]
     has_more: bool
     table: TableDescriptor
     table_generation: bytes
-    def __init__(self, blocks: _Optional[_Iterable[_Union[BlockDescriptor, _Mapping]]] = ..., has_more: bool = ..., table: _Optional[_Union[TableDescriptor, _Mapping]] = ..., table_generation: _Optional[bytes] = ...) -> None: ...
+    last_block_id: int
+    def __init__(self, blocks: _Optional[_Iterable[_Union[BlockDescriptor, _Mapping]]] = ..., has_more: bool = ..., table: _Optional[_Union[TableDescriptor, _Mapping]] = ..., table_generation: _Optional[bytes] = ..., last_block_id: _Optional[int] = ...) -> None: ...
 
 class BlockDescriptor(_message.Message):
     __slots__ = ("id", "added_version", "content_hash", "uncompressed_size", "stored_size", "metadata", "head", "deletion_vector")

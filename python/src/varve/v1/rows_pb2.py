@@ -23,9 +23,10 @@ _sym_db = _symbol_database.Default()
 
 
 from varve.v1 import commit_pb2 as varve_dot_v1_dot_commit__pb2
+from varve.v1 import filter_pb2 as varve_dot_v1_dot_filter__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/rows.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"<\n\nCommitRows\x12 \n\x06\x63ommit\x18\x01 \x01(\x0b\x32\x10.varve.v1.Commit\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"2\n\nEncodeRows\x12\x16\n\x0etable_metadata\x18\x01 \x01(\x0c\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"a\n\x0b\x45ncodedRows\x12\x1a\n\x12new_table_metadata\x18\x01 \x01(\x0c\x12\"\n\x06\x62locks\x18\x02 \x03(\x0b\x32\x12.varve.v1.NewBlock\x12\x12\n\nrow_hashes\x18\x03 \x03(\x0c\"x\n\x08ReadRows\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x16\n\x0etable_metadata\x18\x04 \x01(\x0c\x12\x0f\n\x07\x63olumns\x18\x05 \x03(\t\x12\x11\n\tfirst_row\x18\x06 \x01(\r\"\"\n\x07RowPage\x12\x17\n\x0f\x63ompressed_rows\x18\x01 \x01(\x0c\x42#\n\x14io.varve.protocol.v1B\tRowsProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/rows.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\x1a\x15varve/v1/filter.proto\"<\n\nCommitRows\x12 \n\x06\x63ommit\x18\x01 \x01(\x0b\x32\x10.varve.v1.Commit\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"2\n\nEncodeRows\x12\x16\n\x0etable_metadata\x18\x01 \x01(\x0c\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"a\n\x0b\x45ncodedRows\x12\x1a\n\x12new_table_metadata\x18\x01 \x01(\x0c\x12\"\n\x06\x62locks\x18\x02 \x03(\x0b\x32\x12.varve.v1.NewBlock\x12\x12\n\nrow_hashes\x18\x03 \x03(\x0c\"\xc4\x01\n\x08ReadRows\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x16\n\x0etable_metadata\x18\x04 \x01(\x0c\x12\x0f\n\x07\x63olumns\x18\x05 \x03(\t\x12\x11\n\tfirst_row\x18\x06 \x01(\r\x12$\n\x06\x66ilter\x18\xfa\x01 \x01(\x0b\x32\x13.varve.v1.KeyFilter\x12$\n\x04head\x18\xfb\x01 \x01(\x0b\x32\x15.varve.v1.StoredRange\"<\n\x07RowPage\x12\x17\n\x0f\x63ompressed_rows\x18\x01 \x01(\x0c\x12\x18\n\x0ftotal_row_count\x18\xfa\x01 \x01(\rB#\n\x14io.varve.protocol.v1B\tRowsProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,14 +34,14 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'varve.v1.rows_pb2', _global
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\024io.varve.protocol.v1B\tRowsProtoP\001'
-  _globals['_COMMITROWS']._serialized_start=56
-  _globals['_COMMITROWS']._serialized_end=116
-  _globals['_ENCODEROWS']._serialized_start=118
-  _globals['_ENCODEROWS']._serialized_end=168
-  _globals['_ENCODEDROWS']._serialized_start=170
-  _globals['_ENCODEDROWS']._serialized_end=267
-  _globals['_READROWS']._serialized_start=269
-  _globals['_READROWS']._serialized_end=389
-  _globals['_ROWPAGE']._serialized_start=391
-  _globals['_ROWPAGE']._serialized_end=425
+  _globals['_COMMITROWS']._serialized_start=79
+  _globals['_COMMITROWS']._serialized_end=139
+  _globals['_ENCODEROWS']._serialized_start=141
+  _globals['_ENCODEROWS']._serialized_end=191
+  _globals['_ENCODEDROWS']._serialized_start=193
+  _globals['_ENCODEDROWS']._serialized_end=290
+  _globals['_READROWS']._serialized_start=293
+  _globals['_READROWS']._serialized_end=489
+  _globals['_ROWPAGE']._serialized_start=491
+  _globals['_ROWPAGE']._serialized_end=551
 # @@protoc_insertion_point(module_scope)

@@ -1,4 +1,5 @@
 from varve.v1 import commit_pb2 as _commit_pb2
+from varve.v1 import filter_pb2 as _filter_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -33,23 +34,29 @@ class EncodedRows(_message.Message):
     def __init__(self, new_table_metadata: _Optional[bytes] = ..., blocks: _Optional[_Iterable[_Union[_commit_pb2.NewBlock, _Mapping]]] = ..., row_hashes: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class ReadRows(_message.Message):
-    __slots__ = ("version", "table", "block_id", "table_metadata", "columns", "first_row")
+    __slots__ = ("version", "table", "block_id", "table_metadata", "columns", "first_row", "filter", "head")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     TABLE_METADATA_FIELD_NUMBER: _ClassVar[int]
     COLUMNS_FIELD_NUMBER: _ClassVar[int]
     FIRST_ROW_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    HEAD_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     block_id: int
     table_metadata: bytes
     columns: _containers.RepeatedScalarFieldContainer[str]
     first_row: int
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., block_id: _Optional[int] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., first_row: _Optional[int] = ...) -> None: ...
+    filter: _filter_pb2.KeyFilter
+    head: _commit_pb2.StoredRange
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., block_id: _Optional[int] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., first_row: _Optional[int] = ..., filter: _Optional[_Union[_filter_pb2.KeyFilter, _Mapping]] = ..., head: _Optional[_Union[_commit_pb2.StoredRange, _Mapping]] = ...) -> None: ...
 
 class RowPage(_message.Message):
-    __slots__ = ("compressed_rows",)
+    __slots__ = ("compressed_rows", "total_row_count")
     COMPRESSED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    TOTAL_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     compressed_rows: bytes
-    def __init__(self, compressed_rows: _Optional[bytes] = ...) -> None: ...
+    total_row_count: int
+    def __init__(self, compressed_rows: _Optional[bytes] = ..., total_row_count: _Optional[int] = ...) -> None: ...

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,8 +117,15 @@ public final class VarveSql {
 
     /** Like {@link #runQuery(Snapshot, String, RowConsumer)}, but without {@code parsesNested}, nested values are SQL text. */
     public static void runQuery(Snapshot snapshot, String sql, boolean parsesNested, RowConsumer consumer) {
-        try (PendingSession session = new PendingSession()) {
-            QueryRunner.runQuery(session.awaitSession(), snapshot, sql, parsesNested, consumer::acceptRows);
+        runQuery(snapshot, sql, parsesNested, consumer, byteCount -> {});
+    }
+
+    /** {@code scanListener} gets the number of stored bytes that the query fetched, once {@code consumer} has read the last row. */
+    public static void runQuery(
+            Snapshot snapshot, String sql, boolean parsesNested, RowConsumer consumer, LongConsumer scanListener) {
+        try (PendingSession session = PendingSession.forQuery()) {
+            QueryRunner.runQuery(
+                    session.awaitSession(), snapshot, sql, parsesNested, consumer::acceptRows, scanListener);
         }
     }
 
@@ -143,11 +151,17 @@ public final class VarveSql {
 
     /** Writes the result of a read-only query. */
     public static void exportQuery(Snapshot snapshot, String sql, ExportTarget target) throws IOException {
-        try (PendingSession session = new PendingSession()) {
+        exportQuery(snapshot, sql, target, byteCount -> {});
+    }
+
+    /** {@code scanListener} gets the number of stored bytes that the query fetched. */
+    public static void exportQuery(Snapshot snapshot, String sql, ExportTarget target, LongConsumer scanListener)
+            throws IOException {
+        try (PendingSession session = PendingSession.forQuery()) {
             replaceFile(
                     target.file(),
-                    path -> Exporter.exportQuery(
-                            session.awaitSession(), snapshot, sql, target.format(), path, target.keepsExactText()));
+                    path -> scanListener.accept(Exporter.exportQuery(
+                            session.awaitSession(), snapshot, sql, target.format(), path, target.keepsExactText())));
         }
     }
 

@@ -89,7 +89,7 @@ final class BlockBuilder implements AutoCloseable {
         copyDeferredRanges();
         rows.setRowCount(rowCount);
         RecordBatches.allocateOffsets(rows.getFieldVectors());
-        return encodeBlock().content;
+        return EncodedBlock.encodeContent(schema, rows);
     }
 
     @Override

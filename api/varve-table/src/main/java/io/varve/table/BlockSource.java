@@ -27,12 +27,20 @@ final class BlockSource {
 
     /** Prepares the next {@link #acquireContent} on another thread. */
     void decompressAhead() {
-        prefetched.set(stored.thenApplyAsync(this::decompressContent, ForkJoinPool.commonPool()));
+        prefetched.set(stored.thenApplyAsync(
+                fetched -> fetched.mayMatchFilter() ? decompressContent(fetched) : ByteBuffer.allocate(0),
+                ForkJoinPool.commonPool()));
     }
 
     /** Waits for the stored bytes. {@link #acquireContent} reports a failure. */
     void awaitFetch() {
         stored.handle((content, error) -> true).join();
+    }
+
+    /** Waits like {@link #awaitFetch}. */
+    boolean mayMatchFilter() {
+        return stored.handle((content, error) -> error != null || content.mayMatchFilter())
+                .join();
     }
 
     /** The caller releases the array of the result to the {@link BufferPool}. */

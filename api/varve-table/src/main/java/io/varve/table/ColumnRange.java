@@ -10,4 +10,4 @@ import org.jspecify.annotations.Nullable;
 public record ColumnRange(
         String column,
         @Nullable Object lowerBound,
-        @Nullable Object upperBound) {}
+        @Nullable Object upperBound) implements ScanFilter {}

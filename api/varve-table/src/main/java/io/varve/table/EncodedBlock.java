@@ -33,6 +33,10 @@ final class EncodedBlock {
     }
 
     static EncodedBlock encodeRows(BlockSchema schema, VectorSchemaRoot rows) {
+        return new EncodedBlock(encodeContent(schema, rows));
+    }
+
+    static byte[] encodeContent(BlockSchema schema, VectorSchemaRoot rows) {
         try (ArrowRecordBatch batch = RecordBatches.unloadRows(rows)) {
             ByteBuffer message = MessageSerializer.serializeMetadata(batch, IpcOption.DEFAULT);
             int messageSize = (message.remaining() + 7) & -8;
@@ -52,7 +56,7 @@ final class EncodedBlock {
                 batch.getBuffers().get(index).getBytes(0, content, bodyOffset + (int) range.getOffset(), (int)
                         range.getSize());
             }
-            return new EncodedBlock(content);
+            return content;
         }
     }
 

@@ -81,6 +81,11 @@ public final class RowBlock {
         return decodeRows(columns, allocator, column -> true);
     }
 
+    /** Waits for the fetch, and returns false if it ended early because no row matches the scan's filter. */
+    boolean mayMatchFilter() {
+        return source.mayMatchFilter();
+    }
+
     /** Waits until a read needs no more I/O. */
     void awaitFetch() {
         source.awaitFetch();

@@ -23,8 +23,7 @@ record RowBounds(Map<String, List<byte[]>> keys) {
 
     /** Returns bounds of the rows of {@code table} that are within all {@code ranges}. */
     static RowBounds ofRanges(TableSnapshot table, List<ColumnRange> ranges) {
-        byte[] maxKey = new byte[SortKeys.MAX_KEY_BYTES];
-        Arrays.fill(maxKey, (byte) 0xff);
+        byte[] maxKey = SortKeys.getMaxKey();
         Map<String, List<byte[]>> keys = new TreeMap<>();
         for (ColumnRange range : ranges) {
             String name = table.getSchema().getColumn(range.column()).name();

@@ -6,10 +6,14 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.BufferPool;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.WorkMeter;
+import io.varve.protocol.v1.BlockDescriptor;
+import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.EncodedRows;
+import io.varve.protocol.v1.KeyFilter;
 import io.varve.protocol.v1.ReadRows;
 import io.varve.protocol.v1.RowPage;
 import io.varve.table.ColumnType.Kind;
@@ -18,8 +22,12 @@ import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.FieldVector;
@@ -85,32 +93,84 @@ public final class RowCodec {
         });
     }
 
+    /** Returns {@code page} without the blocks whose bounds exclude all rows of {@code filter}. */
+    public static BlockPage selectBlocks(BlockPage page, KeyFilter filter) {
+        KeyMatcher matcher = KeyMatcher.ofFilter(filter);
+        BlockPage.Builder selected = page.toBuilder().clearBlocks();
+        for (BlockDescriptor block : page.getBlocksList()) {
+            selected.setLastBlockId(block.getId());
+            // The client reports a raw block, with its id.
+            if (!TableValidator.isTypedBlock(block.getMetadata())
+                    || matcher.mayMatch(
+                            BlockStatistics.parseMetadata(block.getMetadata().toByteArray()))) {
+                selected.addBlocks(block);
+            }
+        }
+        return selected.build();
+    }
+
+    /** Like {@link #decodeRows}, but fetches only the needed columns. {@code block} is known once {@code access} has answered. */
+    public static CompletableFuture<RowPage> fetchRows(
+            ReadRows read, BlockAccess access, Supplier<BlockDescriptor> block) {
+        return access.runComputation(() -> runWithAllocator(0, allocator -> {
+                    StoredSchema schema = parseSchema(read.getTableMetadata());
+                    // A reused buffer holds other data where a column is not fetched, so the filter's columns are
+                    // needed too.
+                    return Stream.concat(
+                                    selectColumns(schema, read).stream()
+                                            .flatMap(column -> schema.getStoredColumns(column.name()).stream())
+                                            .map(Column::name),
+                                    KeyMatcher.ofFilter(read.getFilter()).listStoredNames())
+                            .collect(Collectors.toSet());
+                }))
+                .thenCompose(names ->
+                        ColumnFetch.fetchColumns(access, read.getHead(), names, KeyMatcher.ofFilter(read.getFilter())))
+                .thenCompose(fetched -> !fetched.mayMatchFilter()
+                        ? CompletableFuture.completedFuture(RowPage.getDefaultInstance())
+                        : access.runComputation(() -> {
+                            WorkMeter.reserveBytes(block.get().getUncompressedSize());
+                            byte[] content =
+                                    BufferPool.acquireBuffer(block.get().getUncompressedSize());
+                            RowPage page = decodeRows(
+                                    read,
+                                    content,
+                                    fetched.decompressInto(content),
+                                    block.get().getDeletionVector());
+                            BufferPool.releaseBuffer(content);
+                            return page;
+                        }));
+    }
+
     /** Returns the rows that {@code read} selects from a block's {@code content}, which has the deletion vector {@code marks}. */
     public static RowPage decodeRows(ReadRows read, byte[] content, DeletionVector marks) {
-        return runWithAllocator(content.length, allocator -> {
+        return decodeRows(read, content, content.length, marks);
+    }
+
+    private static RowPage decodeRows(ReadRows read, byte[] content, int size, DeletionVector marks) {
+        return runWithAllocator(size, allocator -> {
             StoredSchema schema = parseSchema(read.getTableMetadata());
-            ArrowBlock block = ArrowBlock.parseContent(content, content.length);
-            int visibleCount = block.getRowCount() - marks.getRowsCount();
+            ArrowBlock block = ArrowBlock.parseContent(content, size);
+            BitSet omittedRows = KeyMatcher.ofFilter(read.getFilter()).matchRows(block);
+            omittedRows.flip(0, block.getRowCount());
+            marks.getRowsList().forEach(omittedRows::set);
+            int visibleCount = block.getRowCount() - omittedRows.cardinality();
+            if (visibleCount == 0 && read.getFirstRow() == 0) {
+                return RowPage.getDefaultInstance();
+            }
             checkArgument(
                     Integer.compareUnsigned(read.getFirstRow(), visibleCount) < 0,
                     "first_row is %s; the block has %s rows",
                     Integer.toUnsignedLong(read.getFirstRow()),
                     visibleCount);
-            List<Column> selected = read.getColumnsCount() == 0
-                    ? schema.schema().columns()
-                    : read.getColumnsList().stream()
-                            .map(schema.schema()::getColumn)
-                            .distinct()
-                            .toList();
-            List<Column> columns = selected.stream()
+            List<Column> columns = selectColumns(schema, read).stream()
                     .filter(column ->
                             RowBlock.findStoredColumn(schema, block, column).isPresent())
                     .toList();
             if (columns.isEmpty()) {
-                return RowPage.getDefaultInstance();
+                return RowPage.newBuilder().setTotalRowCount(visibleCount).build();
             }
             int rowCount = Math.min(visibleCount - read.getFirstRow(), computeMaxPageRowCount(columns));
-            BitSet omittedRows = selectOmittedRows(marks, block.getRowCount(), read.getFirstRow(), rowCount);
+            omitOtherRows(omittedRows, block.getRowCount(), read.getFirstRow(), rowCount);
             try (VectorSchemaRoot rows = ArrowRows.createRows(
                             columns,
                             rowCount,
@@ -119,20 +179,28 @@ public final class RowCodec {
                                     RowBlock.readColumn(schema, block, columns.get(index), target, omittedRows));
                     BlockBuilder page = new BlockBuilder(columns, allocator)) {
                 page.appendRows(rows, 0, /* isImmutable= */ false);
-                return buildPage(page);
+                return buildPage(page).toBuilder()
+                        .setTotalRowCount(visibleCount)
+                        .build();
             }
         });
     }
 
-    /** Returns the stored indexes of all rows but {@code rowCount} unmarked ones from {@code firstRow} on. */
-    private static BitSet selectOmittedRows(DeletionVector marks, int storedCount, int firstRow, int rowCount) {
-        BitSet omitted = new BitSet();
-        marks.getRowsList().forEach(omitted::set);
+    private static List<Column> selectColumns(StoredSchema schema, ReadRows read) {
+        return read.getColumnsCount() == 0
+                ? schema.schema().columns()
+                : read.getColumnsList().stream()
+                        .map(schema.schema()::getColumn)
+                        .distinct()
+                        .toList();
+    }
+
+    /** Adds to the stored indexes in {@code omitted} all but {@code rowCount} of the other rows, from {@code firstRow} on. */
+    private static void omitOtherRows(BitSet omitted, int storedCount, int firstRow, int rowCount) {
         int start = RowIndexes.toStored(firstRow, omitted);
         int end = RowIndexes.toStored(firstRow + rowCount - 1, omitted) + 1;
         omitted.set(0, start);
         omitted.set(end, storedCount);
-        return omitted;
     }
 
     /** Returns a page without rows, whose fields are those that {@link #decodeRows} gives all columns. */

@@ -11,10 +11,12 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.apache.arrow.vector.types.Types;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -112,6 +114,68 @@ final class SortKeys {
         return reader == null ? null : row -> encodeLong(reader.applyAsLong(row));
     }
 
+    /** Returns a key above that of any value. */
+    static byte[] getMaxKey() {
+        byte[] key = new byte[MAX_KEY_BYTES];
+        Arrays.fill(key, (byte) 0xff);
+        return key;
+    }
+
+    /**
+     * Returns whether the key of the non-null value at an index is in one of the ascending, disjoint and inclusive ranges, or null if
+     * the type has no keys.
+     */
+    static @Nullable IntPredicate createRangeTest(ArrowArray array, List<byte[]> lowerKeys, List<byte[]> upperKeys) {
+        if (array.getType() instanceof ArrowType.Utf8) {
+            byte[] data = array.getValues().array();
+            int dataOffset = array.getValues().arrayOffset();
+            int[] offsets = array.copyOffsets();
+            return row -> {
+                int start = dataOffset + offsets[row];
+                int end = Math.min(dataOffset + offsets[row + 1], start + MAX_KEY_BYTES);
+                int index = findFirstIndex(
+                        upperKeys.size(), range -> compareKeys(data, start, end, upperKeys.get(range)) <= 0);
+                return index < lowerKeys.size() && compareKeys(data, start, end, lowerKeys.get(index)) >= 0;
+            };
+        }
+        IntToLongFunction reader = createKeyReader(array);
+        if (reader == null) {
+            return null;
+        }
+        long[] lower = lowerKeys.stream()
+                .mapToLong(key -> decodeLong(key, Long.MIN_VALUE))
+                .toArray();
+        long[] upper = upperKeys.stream()
+                .mapToLong(key -> decodeLong(key, Long.MAX_VALUE))
+                .toArray();
+        if (lower.length == 1) {
+            return row -> {
+                long key = reader.applyAsLong(row);
+                return key >= lower[0] && key <= upper[0];
+            };
+        }
+        return row -> {
+            long key = reader.applyAsLong(row);
+            int index = Arrays.binarySearch(upper, key);
+            index = index < 0 ? -index - 1 : index;
+            return index < lower.length && lower[index] <= key;
+        };
+    }
+
+    /** Returns the first index below {@code count} from which on {@code isReached} holds, or else {@code count}. */
+    static int findFirstIndex(int count, IntPredicate isReached) {
+        int start = 0;
+        for (int end = count; start < end; ) {
+            int middle = (start + end) >>> 1;
+            if (isReached.test(middle)) {
+                end = middle;
+            } else {
+                start = middle + 1;
+            }
+        }
+        return start;
+    }
+
     /** Returns the key of {@code value} in a column of {@code type}, or empty if it has none. */
     static Optional<byte[]> encodeValue(ColumnType type, @Nullable Object value) {
         ArrowType arrowType = type.getArrowType();
@@ -129,6 +193,10 @@ final class SortKeys {
         if (value instanceof LocalDateTime time) {
             return encodeValue(type, time.toInstant(ZoneOffset.UTC));
         }
+        if (value instanceof Instant time && type.equals(ColumnType.DATE)) {
+            return Optional.of(encodeLong(Math.floorDiv(
+                    time.getEpochSecond(), ChronoUnit.DAYS.getDuration().toSeconds())));
+        }
         if (value instanceof Instant time && arrowType instanceof ArrowType.Timestamp timestamp) {
             int scale = switch (timestamp.getUnit()) {
                 case SECOND -> 0;
@@ -136,8 +204,11 @@ final class SortKeys {
                 case MICROSECOND -> 6;
                 case NANOSECOND -> 9;
             };
-            return Optional.of(encodeDecimal(
-                    BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9)), scale));
+            BigDecimal seconds = BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9));
+            // The key of a time beyond the type's range would pass that of an infinity.
+            return seconds.scaleByPowerOfTen(scale).abs().compareTo(MAX_LONG) < 0
+                    ? Optional.of(encodeDecimal(seconds, scale))
+                    : Optional.empty();
         }
         return Optional.empty();
     }
@@ -225,6 +296,11 @@ final class SortKeys {
     private static byte[] encodeDecimal(BigDecimal value, int scale) {
         return encodeLong(
                 value.scaleByPowerOfTen(scale).max(MIN_LONG).min(MAX_LONG).longValue());
+    }
+
+    /** A key of another length is an open bound. */
+    private static long decodeLong(byte[] key, long openBound) {
+        return key.length == Long.BYTES ? Longs.fromByteArray(key) ^ Long.MIN_VALUE : openBound;
     }
 
     private static byte[] encodeLong(long value) {

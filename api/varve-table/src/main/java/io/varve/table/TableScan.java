@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,23 @@ final class TableScan extends AbstractIterator<RowBlock> {
     private final Set<String> columnNames;
     private final Set<String> storedNames;
     private final Iterator<BlockInfo> blocks;
+    private final KeyMatcher filter;
+    private final LongAdder fetchedBytes;
     private final Queue<BlockSource> fetches = new ArrayDeque<>();
     private final Queue<BlockSource> decompressions = new ArrayDeque<>();
     private long storedBytes;
     private long uncompressedBytes;
 
     TableScan(
-            Snapshot snapshot, String table, StoredSchema schema, Set<String> columnNames, Iterator<BlockInfo> blocks) {
+            Snapshot snapshot,
+            String table,
+            StoredSchema schema,
+            Set<String> columnNames,
+            Iterator<BlockInfo> blocks,
+            KeyMatcher filter,
+            LongAdder fetchedBytes) {
+        this.filter = filter;
+        this.fetchedBytes = fetchedBytes;
         this.columnNames = columnNames;
         storedNames = columnNames.stream()
                 .flatMap(name -> schema.getStoredColumns(name).stream())
@@ -74,9 +85,9 @@ final class TableScan extends AbstractIterator<RowBlock> {
         if (columnNames.isEmpty()) {
             return CompletableFuture.completedFuture(content -> 0);
         }
-        ColumnFetch fetch = new ColumnFetch(snapshot, table, block);
-        return columnNames.size() == schema.schema().columns().size()
+        BlockFetch fetch = new BlockFetch(snapshot, table, block, fetchedBytes);
+        return columnNames.size() == schema.schema().columns().size() && !filter.isSelective()
                 ? fetch.fetchBlock()
-                : fetch.fetchColumns(storedNames);
+                : fetch.fetchColumns(storedNames, filter);
     }
 }

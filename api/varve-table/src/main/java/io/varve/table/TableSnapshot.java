@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -122,16 +123,25 @@ public final class TableSnapshot {
     }
 
     Iterable<RowBlock> readBlocks(Iterable<BlockInfo> blocks, List<Column> columns) {
+        return readBlocks(blocks, columns, KeyMatcher.ALL_ROWS, new LongAdder());
+    }
+
+    /** The caller must skip each block for which {@link RowBlock#mayMatchFilter} is false. */
+    Iterable<RowBlock> readBlocks(
+            Iterable<BlockInfo> blocks, List<Column> columns, KeyMatcher filter, LongAdder fetchedBytes) {
         Set<String> names = columns.stream()
                 .map(column -> getSchema().getColumn(column.name()).name())
                 .collect(Collectors.toSet());
-        return () -> new TableScan(snapshot, getName(), schema, names, blocks.iterator());
+        return () -> new TableScan(snapshot, getName(), schema, names, blocks.iterator(), filter, fetchedBytes);
     }
 
     /** Starts to fetch the head of {@code block}. The result waits for its fields, which include dropped columns. */
     @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
     Supplier<List<Field>> fetchFields(BlockInfo block) {
-        BlockSource source = new BlockSource(block, new ColumnFetch(snapshot, getName(), block).fetchColumns(Set.of()));
+        BlockSource source = new BlockSource(
+                block,
+                new BlockFetch(snapshot, getName(), block, new LongAdder())
+                        .fetchColumns(Set.of(), KeyMatcher.ALL_ROWS));
         return () -> {
             try {
                 ByteBuffer content = source.acquireContent();

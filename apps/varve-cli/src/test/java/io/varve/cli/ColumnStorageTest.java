@@ -91,8 +91,9 @@ class ColumnStorageTest {
     }
 
     private void assertSameResult(String aggregate) {
-        assertThat(runCommand("sql", "d", "SELECT " + aggregate + " FROM t"))
-                .isEqualTo(runCommand("sql", "d", "SELECT " + aggregate + " FROM (" + ROWS + ")"));
+        assertThat(runCommand("sql", "d", "SELECT " + aggregate + " FROM t").get("rows"))
+                .isEqualTo(runCommand("sql", "d", "SELECT " + aggregate + " FROM (" + ROWS + ")")
+                        .get("rows"));
     }
 
     private JsonNode runCommand(Object... arguments) {

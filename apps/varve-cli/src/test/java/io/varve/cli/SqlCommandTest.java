@@ -42,6 +42,23 @@ class SqlCommandTest extends TableCommandTestBase {
     }
 
     @Test
+    void reportsScannedBytes() {
+        long allBytes = getScannedBytes("FROM t");
+        assertThat(allBytes)
+                .isEqualTo(runJson("table", "describe", database, "t")
+                        .parseJson(0)
+                        .get("stored_bytes")
+                        .asLong());
+        assertThat(getScannedBytes("WITH c AS (FROM t) FROM c JOIN range(9) ON range = id WHERE id IN (4, 5)"))
+                .isBetween(1L, allBytes - 1);
+        assertThat(getScannedBytes("SELECT count(*) FROM t")).isZero();
+    }
+
+    private long getScannedBytes(String sql) {
+        return runJson("sql", database, sql).parseJson(0).get("scanned_bytes").asLong();
+    }
+
+    @Test
     void prunesWithoutChangingResults() {
         for (String predicate : List.of(
                 "id >= 2.5",
@@ -57,7 +74,7 @@ class SqlCommandTest extends TableCommandTestBase {
             assertThat(queryRows("FROM t WHERE " + predicate))
                     .as(predicate)
                     .isNotEqualTo("[]")
-                    .isEqualTo(queryRows("FROM (FROM t) t WHERE " + predicate));
+                    .isEqualTo(queryRows("FROM (FROM t LIMIT 100) t WHERE " + predicate));
         }
         assertThat(queryRows("SELECT (SELECT count(*) FROM t) FROM t WHERE id = 5"))
                 .isEqualTo("[[5]]");

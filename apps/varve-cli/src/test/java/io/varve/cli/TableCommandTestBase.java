@@ -80,7 +80,7 @@ abstract class TableCommandTestBase {
                 .assertExitCode(0)
                 .stdout()
                 .toStringUtf8();
-        return output.substring(output.lastIndexOf("\"rows\":") + 7, output.lastIndexOf('}'))
+        return output.substring(output.lastIndexOf("\"rows\":") + 7, output.lastIndexOf(']') + 1)
                 .replace('"', '\'');
     }
 

@@ -41,6 +41,9 @@ public final class Limits {
     /** Counts the Arrow data that a node encodes for one request, in one turn of a worker thread. */
     public static final int MAX_ROWS_BYTES = 8 << 20;
 
+    /** The characters of a query's plan, of which each value of an IN list takes about 200. */
+    public static final int MAX_PLAN_LENGTH = 4 << 20;
+
     /** Counts the content of all blocks that a request carries. */
     public static final int MAX_UNCOMPRESSED_REQUEST_BYTES = 1 << 30;
 

@@ -63,6 +63,13 @@ public final class RequestValidator {
         switch (request.getOperationCase()) {
             case COMMIT -> validateCommit(request.getCommit());
             case COMMIT_ROWS -> validateCommit(request.getCommitRows().getCommit());
+            case PLAN_SCAN -> {
+                validateName("Table name", request.getPlanScan().getTable());
+                checkLimit(
+                        "Length of duckdb_plan",
+                        request.getPlanScan().getDuckdbPlan().length(),
+                        Limits.MAX_PLAN_LENGTH);
+            }
             case READ_ROWS -> validateName("Table name", request.getReadRows().getTable());
             case LIST_BLOCKS ->
                 validateName("Table name", request.getListBlocks().getTable());

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
             AgedWorkload.class,
             IndexWorkload.class,
             SoakWorkload.class,
+            QueriesCommand.class,
             MergeCommand.class,
             MachineCommand.class,
             MergeMachinesCommand.class

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The named values of a result or of one of its rows, in output order. */
@@ -37,6 +38,11 @@ public final class Fields {
     /** Like {@link #addRows}, for users' data: column names may repeat, and each row is an array in JSON. */
     public Fields addGrid(String name, List<String> columns, Iterable<List<@Nullable Object>> rows) {
         return add(name, new Grid(columns, rows));
+    }
+
+    /** For JSON only: adds a number that is known once the rows before it have been written. */
+    public Fields addFinalCount(String name, LongSupplier count) {
+        return add(name, count);
     }
 
     Map<String, @Nullable Object> getValues() {

@@ -8,6 +8,7 @@ import java.io.Writer;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a result as one JSON object on one line. */
@@ -28,6 +29,8 @@ final class JsonWriter {
             generator.writeNumber(decimal.toPlainString());
         } else if (value == null || value instanceof Number || value instanceof Boolean) {
             generator.writeObject(value);
+        } else if (value instanceof LongSupplier count) {
+            generator.writeNumber(count.getAsLong());
         } else if (value instanceof Fields fields) {
             writeValue(fields.getValues(), generator);
         } else if (value instanceof Map<?, ?> entries) {

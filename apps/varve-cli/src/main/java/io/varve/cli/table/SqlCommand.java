@@ -13,6 +13,7 @@ import io.varve.sql.file.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -39,19 +40,30 @@ public final class SqlCommand extends ReadCommand {
         String sql = query.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : query;
         Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
         boolean isJson = getInvocation().getFormat() == OutputFormat.JSON;
+        AtomicLong scannedBytes = new AtomicLong();
         if (output.isRequested()) {
             FileFormat format = output.selectFormat();
-            Optional<Path> file =
-                    output.writeOutput(getInvocation(), format, target -> VarveSql.exportQuery(snapshot, sql, target));
+            Optional<Path> file = output.writeOutput(
+                    getInvocation(), format, target -> VarveSql.exportQuery(snapshot, sql, target, scannedBytes::set));
             if (file.isPresent()) {
-                printResult(new Fields().add("version", snapshot.getVersion()).add("file", file.get()));
+                printResult(new Fields()
+                        .add("version", snapshot.getVersion())
+                        .add("file", file.get())
+                        .add("scanned_bytes", scannedBytes.get()));
             }
             return;
         }
-        VarveSql.runQuery(snapshot, sql, isJson, (columns, rows) -> {
-            Fields result =
-                    isJson ? new Fields().add("version", snapshot.getVersion()).add("columns", columns) : new Fields();
-            printResult(result.addGrid("rows", columns, rows));
-        });
+        VarveSql.runQuery(
+                snapshot,
+                sql,
+                isJson,
+                (columns, rows) -> {
+                    Fields result = isJson
+                            ? new Fields().add("version", snapshot.getVersion()).add("columns", columns)
+                            : new Fields();
+                    result.addGrid("rows", columns, rows);
+                    printResult(isJson ? result.addFinalCount("scanned_bytes", scannedBytes::get) : result);
+                },
+                scannedBytes::set);
     }
 }

@@ -101,7 +101,7 @@ public final class RequestRouter {
 
     private CompletableFuture<Response> dispatchRequest(ShardRoute route, Request request) {
         if (Requests.getKind(request) == Requests.Kind.READ) {
-            return request.hasEncodeRows() || request.hasReadRows()
+            return RowOperations.isNeeded(request)
                     ? rowOperations.executeRequest(route, request, blockRead -> executeRead(route, blockRead))
                     : executeRead(route, request);
         }

@@ -10,13 +10,16 @@ import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.TenantTask;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.EpochPositions;
+import io.varve.protocol.Failures;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.EncodeRows;
 import io.varve.protocol.v1.EncodedRows;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.JobSummary;
+import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.ReadRows;
 import io.varve.protocol.v1.Request;
@@ -32,10 +35,16 @@ import java.util.function.Supplier;
 record RowOperations(FlowControl flowControl) {
     private static final String APPEND_ACTION = "append the rows";
 
-    /** Answers {@code encode_rows} or {@code read_rows}. {@code blockReader} answers a {@code read_block}. */
+    static boolean isNeeded(Request request) {
+        return request.hasEncodeRows()
+                || request.hasReadRows()
+                || request.getListBlocks().hasFilter();
+    }
+
+    /** Answers a read for which this {@link #isNeeded}. {@code blockReader} answers a {@code read_block} or a plain {@code list_blocks}. */
     CompletableFuture<Response> executeRequest(
             ShardRoute route, Request request, Function<Request, CompletableFuture<Response>> blockReader) {
-        QueuedWork.Lane lane = request.hasReadRows() ? QueuedWork.Lane.READ : QueuedWork.Lane.BULK;
+        QueuedWork.Lane lane = request.hasEncodeRows() ? QueuedWork.Lane.BULK : QueuedWork.Lane.READ;
         Response shedResponse = Admission.findShedResponse(flowControl, route, request, lane);
         if (shedResponse != null) {
             return CompletableFuture.completedFuture(shedResponse);
@@ -50,6 +59,9 @@ record RowOperations(FlowControl flowControl) {
                             .setEncodedRows(RowCodec.encodeRows(encode.getTableMetadata(), encode.getRows()))
                             .build());
         }
+        if (request.hasListBlocks()) {
+            return listSelectedBlocks(task, request, blockReader);
+        }
         ReadRows read = request.getReadRows();
         String action = "read block " + read.getBlockId() + " of table '" + read.getTable() + "'";
         if (read.getBlockId() == 0) {
@@ -63,12 +75,43 @@ record RowOperations(FlowControl flowControl) {
                         .setAcceptsSections(true)
                         .setAcceptsDeletionVectors(true))
                 .build();
+        if (!read.hasHead()) {
+            return readWholeBlock(task, action, request, blockReader.apply(blockRead));
+        }
+        MemoryPool.Reservation reservation =
+                flowControl.memoryPool().newReservation(Stage.REQUESTS, request.getDatabase());
+        return new RangeReader(task, reservation, blockRead, blockReader)
+                .readRows(read)
+                // Only the whole block tells whether the request or the object is wrong.
+                .thenCompose(response -> Failures.hasCode(response, FailureCode.INVALID_ARGUMENT)
+                        ? readWholeBlock(task, action, request, blockReader.apply(blockRead))
+                        : CompletableFuture.completedFuture(response));
+    }
+
+    private static CompletableFuture<Response> listSelectedBlocks(
+            TenantTask task, Request request, Function<Request, CompletableFuture<Response>> blockReader) {
+        ListBlocks listing = request.getListBlocks();
         return blockReader
-                .apply(blockRead)
+                .apply(request.toBuilder()
+                        .setListBlocks(listing.toBuilder().clearFilter())
+                        .build())
                 .thenCompose(response -> response.hasFailure()
                         ? CompletableFuture.completedFuture(response)
-                        : decodeBlock(task, action, request, response.getBlockContent())
-                                .thenApply(page -> EpochPositions.copyPosition(response, page)));
+                        : runConversion(
+                                task,
+                                "select blocks of table '" + listing.getTable() + "'",
+                                () -> response.toBuilder()
+                                        .setBlockPage(
+                                                RowCodec.selectBlocks(response.getBlockPage(), listing.getFilter()))
+                                        .build()));
+    }
+
+    private CompletableFuture<Response> readWholeBlock(
+            TenantTask task, String action, Request request, CompletableFuture<Response> blockRead) {
+        return blockRead.thenCompose(response -> response.hasFailure()
+                ? CompletableFuture.completedFuture(response)
+                : decodeBlock(task, action, request, response.getBlockContent())
+                        .thenApply(page -> EpochPositions.copyPosition(response, page)));
     }
 
     /** Returns the commit that {@code commit_rows} stands for, or throws {@link IllegalArgumentException}. */

@@ -10,6 +10,7 @@ import io.varve.bench.load.Payload;
 import io.varve.bench.load.Traffic;
 import io.varve.bench.load.Window;
 import io.varve.bench.peer.Peer;
+import io.varve.client.VarveClient;
 import io.varve.node.options.CredentialOptions;
 import java.net.URI;
 import java.nio.file.Files;
@@ -195,6 +196,15 @@ public final class BenchOptions {
 
     public boolean hasEndpoints() {
         return endpoints != null;
+    }
+
+    /** Returns a client of the cluster at {@code --endpoints}, which the caller closes. */
+    public VarveClient connectToEndpoints() {
+        checkArgument(endpoints != null, "--endpoints is required");
+        return VarveClient.builder()
+                .endpoints(endpoints)
+                .credentials(credentials.getCredentials())
+                .build();
     }
 
     /** Sets the shard count of the benchmark's own cluster. */

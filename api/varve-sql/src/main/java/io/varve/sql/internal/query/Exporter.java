@@ -88,11 +88,11 @@ public final class Exporter {
         return checks.isEmpty() ? relation : "(FROM " + relation + " WHERE CASE " + checks + "ELSE true END)";
     }
 
-    /** A repeated column name gets a numeric suffix. */
-    public static void exportQuery(
+    /** A repeated column name gets a numeric suffix. Returns the stored bytes that it fetched. */
+    public static long exportQuery(
             SqlSession session, Snapshot snapshot, String sql, FileFormat format, Path file, boolean keepsExactText) {
         session.restrictAccess(file);
-        SnapshotViews.createViews(session, snapshot, new ParsedQuery(session, sql));
+        SnapshotViews views = new SnapshotViews(session, snapshot, sql);
         String query = "FROM query(" + SqlText.quoteString(sql) + ")";
         List<Column> columns = new ArrayList<>();
         List<String> values = new ArrayList<>();
@@ -109,6 +109,7 @@ public final class Exporter {
                 format,
                 file,
                 keepsExactText);
+        return views.getScannedBytes();
     }
 
     /** The sum of integers is a HUGEINT, whose 256-bit Arrow decimal few programs read. A longer value fails the cast. */

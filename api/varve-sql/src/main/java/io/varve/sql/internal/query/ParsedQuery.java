@@ -5,9 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Ascii;
-import io.varve.table.ColumnRange;
 import io.varve.table.TableException;
-import io.varve.table.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,35 +47,6 @@ final class ParsedQuery {
 
     boolean hasNode(String type) {
         return findNodes(type).findAny().isPresent();
-    }
-
-    /** Returns ranges outside which no row of {@code table} can affect the result. */
-    List<ColumnRange> findRanges(String table, TableSchema schema) {
-        // One view serves all references, and a table function such as query_table can hide one.
-        if (listTableReferences().stream()
-                                .filter(name -> Ascii.equalsIgnoreCase(name, table))
-                                .count()
-                        != 1
-                || definesCommonTable(table)
-                || hasNode("TABLE_FUNCTION")
-                || hasNode("SHOW_REF")) {
-            return List.of();
-        }
-        return findNodes("SELECT_NODE")
-                .filter(select -> !select.has("sample") && isPlainReference(select.path("from_table"), table))
-                .flatMap(select -> {
-                    String alias = select.at("/from_table/alias").asText();
-                    return new RangeExtractor(alias.isEmpty() ? table : alias, schema)
-                            .extractRanges(select.path("where_clause"));
-                })
-                .toList();
-    }
-
-    private static boolean isPlainReference(JsonNode source, String table) {
-        return source.path("type").asText().equals("BASE_TABLE")
-                && Ascii.equalsIgnoreCase(source.path("table_name").asText(), table)
-                && !source.has("sample")
-                && source.path("column_name_alias").isEmpty();
     }
 
     private Stream<JsonNode> findNodes(String type) {

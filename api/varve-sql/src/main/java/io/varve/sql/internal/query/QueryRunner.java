@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,11 +38,16 @@ public final class QueryRunner {
 
     private QueryRunner() {}
 
-    /** Values are numbers, booleans, strings or null. With {@code parsesNested}, nested ones are lists and maps. */
+    /** Values are numbers, booleans, strings or null. With {@code parsesNested}, nested ones are lists and maps. {@code scanListener} gets the fetched bytes after the last row. */
     public static void runQuery(
-            SqlSession session, Snapshot snapshot, String sql, boolean parsesNested, ResultConsumer consumer) {
+            SqlSession session,
+            Snapshot snapshot,
+            String sql,
+            boolean parsesNested,
+            ResultConsumer consumer,
+            LongConsumer scanListener) {
         session.restrictAccess();
-        SnapshotViews.createViews(session, snapshot, new ParsedQuery(session, sql));
+        SnapshotViews views = new SnapshotViews(session, snapshot, sql);
         List<ResultColumn> columns = session.readMetadata(sql, metadata -> {
             List<ResultColumn> described = new ArrayList<>();
             for (int index = 1; index <= metadata.getColumnCount(); index++) {
@@ -63,7 +69,8 @@ public final class QueryRunner {
                 "SELECT %s FROM query(%s) AS result(%s)".formatted(selectList, SqlText.quoteString(sql), aliases),
                 result -> {
                     // A second iterator would take a result that has failed for one that has ended.
-                    Iterator<List<@Nullable Object>> rows = iterateRows(result, columns);
+                    Iterator<List<@Nullable Object>> rows =
+                            iterateRows(result, columns, () -> scanListener.accept(views.getScannedBytes()));
                     consumer.acceptResult(
                             columns.stream().map(ResultColumn::name).toList(), () -> rows);
                     return true;
@@ -79,12 +86,14 @@ public final class QueryRunner {
                 : value.formatText();
     }
 
-    private static Iterator<List<@Nullable Object>> iterateRows(ResultSet result, List<ResultColumn> columns) {
+    private static Iterator<List<@Nullable Object>> iterateRows(
+            ResultSet result, List<ResultColumn> columns, Runnable endAction) {
         return new AbstractIterator<List<@Nullable Object>>() {
             @Override
             protected @Nullable List<@Nullable Object> computeNext() {
                 try {
                     if (!result.next()) {
+                        endAction.run();
                         return endOfData();
                     }
                     List<@Nullable Object> row = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.varve.sql.internal.query;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import io.varve.table.ColumnRange;
@@ -34,12 +35,14 @@ public final class RowPredicate {
         if (query.hasNode("STAR")) {
             throw new TableException("The predicate has COLUMNS or *; expected the name of each column");
         }
-        ranges = query.findRanges(table, schema);
         // Without the alias, the predicate would be the column's name, and Arrow imports no name above 32 KiB.
         matchQuery = "SELECT CASE WHEN (" + predicate + "\n) THEN true ELSE false END AS is_match FROM " + name;
         session.createView(table, schema, RowSource.ofBlocks(() -> currentBlocks.iterator()), 0);
         // Refuses aggregates, window functions and unknown columns, even if no block is read.
         session.describeQuery("SELECT 1 FROM " + name + " WHERE (" + predicate + "\n)");
+        ranges = FilterFinder.listRanges(requireNonNull(FilterFinder.findFilters(
+                        session, "SELECT 1 FROM " + name + " WHERE (" + predicate + "\n)", List.of(table))
+                .get(table)));
         readsWholeRow = !bindsWithoutRowValue(
                 name,
                 predicate,

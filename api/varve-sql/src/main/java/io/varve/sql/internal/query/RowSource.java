@@ -2,9 +2,7 @@ package io.varve.sql.internal.query;
 
 import com.google.common.collect.Iterators;
 import io.varve.table.Column;
-import io.varve.table.ColumnRange;
 import io.varve.table.RowBlock;
-import io.varve.table.TableSnapshot;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.arrow.memory.BufferAllocator;
@@ -20,10 +18,6 @@ public interface RowSource {
 
     /** Starts a scan of {@code columns}, which is empty if the query needs only the row count. */
     Iterator<Batch> scanColumns(List<Column> columns);
-
-    static RowSource ofTable(TableSnapshot table, List<ColumnRange> ranges) {
-        return columns -> ofBlocks(table.scanBlocks(ranges, columns)).scanColumns(columns);
-    }
 
     static RowSource ofBlocks(Iterable<RowBlock> blocks) {
         return columns ->

@@ -1,19 +1,56 @@
 package io.varve.sql.internal.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
+import io.varve.table.ScanFilter;
+import io.varve.table.ScanPlanner;
 import io.varve.table.TableException;
 import io.varve.table.TableSnapshot;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
-/** Makes the typed tables of one version visible to one query. */
+/** Makes the typed tables of one version visible to one query, with only the blocks that it may need. */
 final class SnapshotViews {
-    private SnapshotViews() {}
+    private final Map<String, TableSnapshot> namedTables = new HashMap<>();
+    private final Map<String, ScanPlanner> planners = new ConcurrentHashMap<>();
+    private long earlierScannedBytes;
 
-    static void createViews(SqlSession session, Snapshot snapshot, ParsedQuery query) {
+    /** Leaves {@code session} in a transaction, in which the caller runs {@code sql} and no other query of the tables. */
+    SnapshotViews(SqlSession session, Snapshot snapshot, String sql) {
+        createViews(session, snapshot, new ParsedQuery(session, sql));
+        if (!namedTables.isEmpty()) {
+            session.beginTransaction(() -> {
+                earlierScannedBytes = getScannedBytes();
+                planners.clear();
+                FilterFinder.findFilters(session, sql, namedTables.keySet())
+                        .forEach((name, filter) ->
+                                planners.put(name, new ScanPlanner(requireNonNull(namedTables.get(name)), filter)));
+            });
+        }
+    }
+
+    /** Returns the stored bytes that the query has fetched so far. */
+    long getScannedBytes() {
+        return earlierScannedBytes
+                + planners.values().stream()
+                        .mapToLong(ScanPlanner::getScannedBytes)
+                        .sum();
+    }
+
+    private RowSource createSource(TableSnapshot table) {
+        return columns -> RowSource.ofBlocks(
+                        planners.computeIfAbsent(table.getName(), name -> new ScanPlanner(table, ScanFilter.ALL_ROWS))
+                                .scanBlocks(columns))
+                .scanColumns(columns);
+    }
+
+    private void createViews(SqlSession session, Snapshot snapshot, ParsedQuery query) {
         List<String> references = query.listTableReferences();
         // DuckDB compares names regardless of ASCII case, and Varve does not.
         Map<String, List<TableInfo>> tablesByName = snapshot.listTables().stream()
@@ -37,11 +74,10 @@ final class SnapshotViews {
                 long rowEstimate = references.size() > 1 && !spellings.isEmpty()
                         ? table.computeSize().rowCount()
                         : 0;
-                session.createView(
-                        table.getName(),
-                        table.getSchema(),
-                        RowSource.ofTable(table, query.findRanges(name, table.getSchema())),
-                        rowEstimate);
+                session.createView(table.getName(), table.getSchema(), createSource(table), rowEstimate);
+                if (!spellings.isEmpty()) {
+                    namedTables.put(table.getName(), table);
+                }
             } catch (TableException e) {
                 // A raw or invalid table fails only the queries that name it.
                 if (!spellings.isEmpty() && !query.definesCommonTable(name)) {

@@ -37,6 +37,7 @@ import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBPreparedStatement;
 import org.duckdb.DuckDBResultSet;
+import org.jspecify.annotations.Nullable;
 
 /** An in-memory DuckDB database with a private temporary directory. It never installs or loads an extension. */
 public final class SqlSession implements AutoCloseable {
@@ -49,6 +50,8 @@ public final class SqlSession implements AutoCloseable {
 
     private final Closer resources = Closer.create();
     private int nameCount;
+    private volatile @Nullable Runnable transactionSetup;
+    private volatile boolean hasFailed;
 
     /** Reads a query's result. */
     public interface ResultReader<R, T> {
@@ -95,9 +98,30 @@ public final class SqlSession implements AutoCloseable {
 
     /** Irreversibly denies access to the network and to all files but {@code allowedFiles}. */
     public void restrictAccess(Path... allowedFiles) {
-        execute("SET allowed_paths = "
-                + Arrays.stream(allowedFiles).map(SqlText::quoteString).toList()
-                + "; SET enable_external_access = false; SET lock_configuration = true");
+        execute(
+                "SET allowed_paths = "
+                        + Arrays.stream(allowedFiles).map(SqlText::quoteString).toList()
+                        + "; SET enable_external_access = false; SET allowed_configs = ['disabled_optimizers']; SET lock_configuration = true");
+    }
+
+    /**
+     * Runs {@code setup} and all later statements in one transaction, and so with one {@code now()}. A failure ends it, and the next
+     * statement then begins another and runs {@code setup} again.
+     */
+    void beginTransaction(Runnable setup) {
+        execute("BEGIN");
+        hasFailed = false;
+        setup.run();
+        transactionSetup = setup;
+    }
+
+    private void restartFailedTransaction() {
+        Runnable setup = transactionSetup;
+        if (hasFailed && setup != null) {
+            transactionSetup = null;
+            execute("ROLLBACK");
+            beginTransaction(setup);
+        }
     }
 
     /** Returns an unused path that is deleted with the session. */
@@ -156,6 +180,7 @@ public final class SqlSession implements AutoCloseable {
     }
 
     public void execute(String sql) {
+        restartFailedTransaction();
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         } catch (SQLException e) {
@@ -164,6 +189,7 @@ public final class SqlSession implements AutoCloseable {
     }
 
     public <T> T query(String sql, ResultReader<ResultSet, T> reader) {
+        restartFailedTransaction();
         // A predicate runs again after its transaction has recovered from a failed scan.
         scanFunction.clearFailure();
         try (PreparedStatement statement = connection.prepareStatement(sql);
@@ -231,6 +257,7 @@ public final class SqlSession implements AutoCloseable {
 
     /** The driver discards the cause when a streaming result fails. A run without a result throws it. */
     private synchronized void reproduceError(String sql) {
+        hasFailed = true;
         execute("EXPLAIN ANALYZE " + sql);
     }
 
@@ -271,6 +298,7 @@ public final class SqlSession implements AutoCloseable {
     }
 
     private RuntimeException translateError(Throwable error) {
+        hasFailed = true;
         return scanFunction
                 .getFailure()
                 .orElseGet(() ->

@@ -100,6 +100,7 @@ class BlockSkippingTest {
                 "DECIMAL(18,11)",
                 "DECIMAL(38,0)",
                 "DECIMAL(38,20)",
+                "FLOAT",
                 "DOUBLE",
                 "VARCHAR",
                 "DATE",
@@ -112,13 +113,14 @@ class BlockSkippingTest {
         List<String> literals = type.equals("VARCHAR") ? TEXTS : type.matches("DATE|TIME.*") ? TIMES : NUMBERS;
         TableSchema schema = TableSchema.of(new Column("id", ColumnType.BIGINT), new Column("x", new ColumnType(type)));
         TableSnapshot table = createTable(schema, literals);
-        session.createView("blocks", schema, RowSource.ofTable(table, List.of()), 0);
+        session.createView("blocks", schema, RowSource.ofBlocks(table.scanBlocks(List.of())), 0);
         session.execute("CREATE TABLE t AS FROM blocks");
 
         int skippedCount = 0;
         for (String predicate : listPredicates(literals)) {
             String query = "SELECT id FROM t WHERE " + predicate;
-            List<ColumnRange> ranges = new ParsedQuery(session, query).findRanges("t", schema);
+            List<ColumnRange> ranges = FilterFinder.listRanges(
+                    FilterFinder.findFilters(session, query, List.of("t")).get("t"));
             List<Long> scannedIds = Streams.stream(table.scanBlocks(ranges, List.of()))
                     .map(block -> block.getInfo().getId())
                     .toList();

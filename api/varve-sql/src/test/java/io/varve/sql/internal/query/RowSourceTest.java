@@ -39,7 +39,8 @@ class RowSourceTest {
         }
         Column added = new Column("added", ColumnType.DOUBLE);
         table.addColumn(added, WriteOptions.DEFAULT);
-        RowSource source = RowSource.ofTable(TableSnapshot.open(database.getSnapshot(), "t"), List.of());
+        RowSource source = RowSource.ofBlocks(
+                TableSnapshot.open(database.getSnapshot(), "t").scanBlocks(List.of()));
         try (VectorSchemaRoot rows = source.scanColumns(List.of(added)).next().readRows(allocator)) {
             assertThat(rows.getVector(0).getNullCount()).isEqualTo(1000);
             assertThat(allocator.getAllocatedMemory()).isZero();

@@ -1,0 +1,129 @@
+package io.varve.table;
+
+import static io.varve.table.RowBounds.KEY_ORDER;
+
+import io.varve.protocol.runtime.WorkMeter;
+import io.varve.protocol.v1.KeyFilter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/** Evaluates a {@link KeyFilter} on the bounds of a block, or on its rows. Where it lacks keys, any row may match. */
+sealed interface KeyMatcher {
+    KeyMatcher ALL_ROWS = new Terms(false, List.of());
+
+    static KeyMatcher ofFilter(KeyFilter filter) {
+        if (filter.getStoredName().isEmpty()) {
+            return new Terms(
+                    filter.getIsUnion(),
+                    filter.getTermsList().stream().map(KeyMatcher::ofFilter).toList());
+        }
+        return new Ranges(
+                filter.getStoredName(),
+                filter.getRangesList().stream()
+                        .map(range -> range.getLower().toByteArray())
+                        .toList(),
+                filter.getRangesList().stream()
+                        .map(range -> range.getUpper().toByteArray())
+                        .toList());
+    }
+
+    boolean mayMatch(BlockStatistics block);
+
+    /** Returns the indexes of the stored rows that may match. {@code block} needs only the columns of {@link #listStoredNames}. */
+    BitSet matchRows(ArrowBlock block);
+
+    /** Returns whether the filter selects single keys, which a block often lacks although its bounds enclose them. */
+    boolean isSelective();
+
+    Stream<String> listStoredNames();
+
+    private static BitSet selectAllRows(ArrowBlock block) {
+        BitSet rows = new BitSet();
+        rows.set(0, block.getRowCount());
+        return rows;
+    }
+
+    /** A union or an intersection. */
+    record Terms(boolean isUnion, List<KeyMatcher> terms) implements KeyMatcher {
+        @Override
+        public boolean mayMatch(BlockStatistics block) {
+            return isUnion
+                    ? terms.stream().anyMatch(term -> term.mayMatch(block))
+                    : terms.stream().allMatch(term -> term.mayMatch(block));
+        }
+
+        @Override
+        public BitSet matchRows(ArrowBlock block) {
+            BitSet rows = isUnion ? new BitSet() : selectAllRows(block);
+            for (KeyMatcher term : terms) {
+                if (isUnion) {
+                    rows.or(term.matchRows(block));
+                } else if (!rows.isEmpty()) {
+                    rows.and(term.matchRows(block));
+                }
+            }
+            return rows;
+        }
+
+        @Override
+        public boolean isSelective() {
+            return isUnion
+                    ? terms.stream().allMatch(KeyMatcher::isSelective)
+                    : terms.stream().anyMatch(KeyMatcher::isSelective);
+        }
+
+        @Override
+        public Stream<String> listStoredNames() {
+            return terms.stream().flatMap(KeyMatcher::listStoredNames);
+        }
+    }
+
+    /** Ascending, disjoint and inclusive ranges of one stored column. */
+    record Ranges(String storedName, List<byte[]> lowerKeys, List<byte[]> upperKeys) implements KeyMatcher {
+        @Override
+        public boolean mayMatch(BlockStatistics block) {
+            WorkMeter.recordWork(0);
+            List<byte[]> bounds = block.bounds().get(storedName);
+            if (bounds == null) {
+                return true;
+            }
+            int index = SortKeys.findFirstIndex(
+                    upperKeys.size(), range -> KEY_ORDER.compare(upperKeys.get(range), bounds.get(0)) >= 0);
+            return index < lowerKeys.size() && KEY_ORDER.compare(lowerKeys.get(index), bounds.get(1)) <= 0;
+        }
+
+        @Override
+        public BitSet matchRows(ArrowBlock block) {
+            ArrowArray array = block.getColumns().get(storedName);
+            if (array == null) {
+                return selectAllRows(block);
+            }
+            ArrayValidator.checkBuffers(array);
+            IntPredicate matches = SortKeys.createRangeTest(array, lowerKeys, upperKeys);
+            if (matches == null) {
+                return selectAllRows(block);
+            }
+            WorkMeter.recordWork(16L * array.length());
+            long[] words = new long[array.length() / Long.SIZE + 1];
+            for (int row = 0; row < array.length(); row++) {
+                if (!array.isNull(row) && matches.test(row)) {
+                    words[row / Long.SIZE] |= 1L << row;
+                }
+            }
+            return BitSet.valueOf(words);
+        }
+
+        @Override
+        public boolean isSelective() {
+            return Arrays.deepEquals(lowerKeys.toArray(), upperKeys.toArray());
+        }
+
+        @Override
+        public Stream<String> listStoredNames() {
+            return Stream.of(storedName);
+        }
+    }
+}

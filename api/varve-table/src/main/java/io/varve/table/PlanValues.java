@@ -1,0 +1,146 @@
+package io.varve.table;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The types and constants of a {@link DuckDbPlan}. A value is a {@link String}, or a {@link BigDecimal}, which for a time counts seconds since 1970. */
+final class PlanValues {
+    private static final Set<String> EXACT_NUMBER_TYPES = Set.of(
+            "TINYINT",
+            "SMALLINT",
+            "INTEGER",
+            "BIGINT",
+            "HUGEINT",
+            "UTINYINT",
+            "USMALLINT",
+            "UINTEGER",
+            "UBIGINT",
+            "UHUGEINT",
+            "DECIMAL");
+    private static final Map<String, BigDecimal> TIME_UNIT_SECONDS = Map.of(
+            "DATE", BigDecimal.valueOf(86_400),
+            "TIMESTAMP_S", BigDecimal.ONE,
+            "TIMESTAMP_MS", new BigDecimal("1e-3"),
+            "TIMESTAMP", new BigDecimal("1e-6"),
+            "TIMESTAMP WITH TIME ZONE", new BigDecimal("1e-6"),
+            "TIMESTAMP_NS", new BigDecimal("1e-9"));
+    private static final int MAX_SCALE = 38;
+    private static final BigDecimal MAX_SECONDS = BigDecimal.valueOf(Instant.MAX.getEpochSecond() / 2);
+
+    /** The types whose values compare with each other like the numbers or the UTF-8 bytes that represent them here. */
+    enum Domain {
+        NUMBER,
+        TIME,
+        TEXT,
+        OTHER
+    }
+
+    private PlanValues() {}
+
+    static JsonNode getType(JsonNode expression) {
+        return expression.has("return_type") ? expression.path("return_type") : expression.at("/value/type");
+    }
+
+    static String getTypeName(JsonNode expression) {
+        return getType(expression).path("id").asText();
+    }
+
+    static Domain getDomain(JsonNode expression) {
+        String name = getTypeName(expression);
+        if (EXACT_NUMBER_TYPES.contains(name) || isFloatingPoint(expression)) {
+            return Domain.NUMBER;
+        }
+        if (TIME_UNIT_SECONDS.containsKey(name)) {
+            return Domain.TIME;
+        }
+        // A collation or the alias JSON is in the type's info.
+        return name.equals("VARCHAR") && !getType(expression).hasNonNull("type_info") ? Domain.TEXT : Domain.OTHER;
+    }
+
+    static boolean isFloatingPoint(JsonNode expression) {
+        return getTypeName(expression).equals("FLOAT")
+                || getTypeName(expression).equals("DOUBLE");
+    }
+
+    /** Returns whether a cast of one number to another never rounds. */
+    static boolean isExactCast(JsonNode source, JsonNode target) {
+        return isFloatingPoint(source)
+                ? getTypeName(target).equals("DOUBLE")
+                : !isFloatingPoint(target) && getScale(target) >= getScale(source);
+    }
+
+    /** Returns null unless {@code constant} is a finite constant of the type of {@code compared}. */
+    static @Nullable Object parseConstant(JsonNode constant, JsonNode compared) {
+        JsonNode value = constant.at("/value/value");
+        if (!DuckDbPlan.hasType(constant, "VALUE_CONSTANT")
+                || !getType(constant).equals(getType(compared))) {
+            return null;
+        }
+        return switch (getDomain(constant)) {
+            case TEXT -> value.textValue();
+            case NUMBER ->
+                isFloatingPoint(constant) ? parseFloatingPoint(constant, value) : parseExactNumber(constant, value);
+            case TIME -> parseTime(getTypeName(constant), value);
+            case OTHER -> null;
+        };
+    }
+
+    /** Returns {@code value} as the bound of a {@link ColumnRange}. */
+    static @Nullable Object toBound(@Nullable Object value, Domain domain) {
+        if (domain != Domain.TIME || !(value instanceof BigDecimal time)) {
+            return value;
+        }
+        BigDecimal seconds = time.setScale(0, RoundingMode.FLOOR);
+        return seconds.abs().compareTo(MAX_SECONDS) > 0
+                ? null
+                : Instant.ofEpochSecond(
+                        seconds.longValue(),
+                        time.subtract(seconds).movePointRight(9).longValue());
+    }
+
+    private static int getScale(JsonNode expression) {
+        return getType(expression).at("/type_info/scale").asInt();
+    }
+
+    private static @Nullable BigDecimal parseFloatingPoint(JsonNode constant, JsonNode value) {
+        double number = getTypeName(constant).equals("FLOAT") ? (float) value.asDouble() : value.asDouble();
+        return value.isNumber() && Double.isFinite(number) ? new BigDecimal(number) : null;
+    }
+
+    private static @Nullable BigDecimal parseExactNumber(JsonNode constant, JsonNode value) {
+        int scale = getScale(constant);
+        boolean hasHalves =
+                value.path("upper").isIntegralNumber() && value.path("lower").isIntegralNumber();
+        if (scale < 0
+                || scale > MAX_SCALE
+                || !(hasHalves || value.isIntegralNumber())
+                || (getTypeName(constant).equals("DECIMAL")
+                        && getType(constant).at("/type_info/width").isMissingNode())) {
+            return null;
+        }
+        BigInteger unscaled = hasHalves
+                ? value.path("upper")
+                        .bigIntegerValue()
+                        .shiftLeft(Long.SIZE)
+                        .add(value.path("lower").bigIntegerValue())
+                : value.bigIntegerValue();
+        return new BigDecimal(unscaled, scale);
+    }
+
+    /** The greatest value of the type and its negation are the infinities. */
+    private static @Nullable BigDecimal parseTime(String typeName, JsonNode value) {
+        long infinity = typeName.equals("DATE") ? Integer.MAX_VALUE : Long.MAX_VALUE;
+        return value.isIntegralNumber()
+                        && value.canConvertToLong()
+                        && value.asLong() > -infinity
+                        && value.asLong() < infinity
+                ? BigDecimal.valueOf(value.asLong()).multiply(TIME_UNIT_SECONDS.get(typeName))
+                : null;
+    }
+}
