@@ -8,6 +8,7 @@ import io.varve.client.Database;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.security.Credentials;
@@ -195,7 +196,7 @@ class NodeMonitorTest {
         node.close();
         List<String> lostKeys = cluster.getStore().list("log/", null).join().entries().stream()
                 .map(object -> object.key())
-                .filter(key -> key.matches(".*/12(-\\d+)?"))
+                .filter(key -> key.matches(".*/" + (StreamLayout.FIRST_SLOT + 12) + "(-\\d+)?"))
                 .toList();
         cluster.getStore().delete(lostKeys).join();
         cluster.setStoreFailing(false);
