@@ -91,12 +91,15 @@ public final class Backup {
         // A misspelled name must not claim the destination.
         CompletableFuture<?> nameCheck = database.isEmpty()
                 ? completedFuture(null)
-                : new LogReplica(
-                                new ShardLog(
-                                        transfer.source(), Requests.getShard(database, description.getShardCount())),
-                                streams,
-                                transfer.cache())
-                        .readLatest(view -> Databases.getDatabase(view, database));
+                : SnapshotRetry.runAttempts(
+                        transfer.source(),
+                        () -> new LogReplica(
+                                        new ShardLog(
+                                                transfer.source(),
+                                                Requests.getShard(database, description.getShardCount())),
+                                        streams,
+                                        transfer.cache())
+                                .readLatest(view -> Databases.getDatabase(view, database)));
         return nameCheck
                 .thenCompose(ignored -> BackupHead.beginRun(transfer, database, source.store(), adoptsBackup))
                 .thenCompose(head -> {

@@ -449,14 +449,19 @@ final class ZonalLogTest extends StreamTestBase {
         assertThat(environment.await(report).blockCount()).isEqualTo(1);
     }
 
-    @Test
-    void backupOutlastsZonesThatCannotDecideItsSlots() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "acme"})
+    void backupOutlastsZonesThatCannotDecideItsSlots(String database) {
+        if (!database.isEmpty()) {
+            // The name belongs to shard 1.
+            leader.createDatabase(1);
+        }
         assertThat(leader.commitBlock(0)).isEqualTo(1);
         List<Cancellable> outages = List.of(startOutage(0), startOutage(1));
         CompletableFuture<BackupReport> backup = Backup.createBackup(
                 cluster.connectStores(reader.process),
                 new MemoryObjectStore(),
-                "",
+                database,
                 reader.process.getEnvironment(),
                 new BackupProgress(byteCount -> {}));
         runSeconds(4);
