@@ -6,12 +6,13 @@ import io.varve.protocol.v1.ErasureStatus;
 import io.varve.protocol.v1.GetErasure;
 import io.varve.protocol.v1.Request;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The removal from the object store of the versions that were expired or dropped before {@link Database#getErasure}.
- * Later expiries do not extend it. Thread-safe.
+ * Later expiries do not extend it, unless they leave a {@linkplain #listBlockingTables blocking table}. Thread-safe.
  */
 public final class Erasure {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -69,6 +70,18 @@ public final class Erasure {
     }
 
     /**
+     * Asks the cluster for up to 100 tables that keep the erasure from completing. Each has a retained block with a {@linkplain
+     * BlockInfo#getMarkedRows marked row} that only expired versions show. Rewrite those blocks with {@code io.varve.table.MarkedRows}, and expire
+     * the versions that have them.
+     */
+    public List<String> listBlockingTables() {
+        return database.startRead(
+                        Request.newBuilder().setGetErasure(GetErasure.getDefaultInstance()),
+                        response -> List.copyOf(response.getErasure().getBlockingTablesList()))
+                .awaitResult();
+    }
+
+    /**
      * Polls {@link #expediteAndCheck}, and returns false if {@code timeout} passes first.
      *
      * @throws UnavailableException if the cluster is unavailable at the end of {@code timeout}
@@ -97,7 +110,8 @@ public final class Erasure {
     private Call<Boolean> startCheck(GetErasure.Builder check) {
         return database.startRead(
                 Request.newBuilder().setGetErasure(check),
-                response -> !response.getErasure().hasPendingPosition()
-                        || response.getErasure().getPendingPosition() > initialStatus.getLogPosition());
+                response -> response.getErasure().getBlockingTablesCount() == 0
+                        && (!response.getErasure().hasPendingPosition()
+                                || response.getErasure().getPendingPosition() > initialStatus.getLogPosition()));
     }
 }

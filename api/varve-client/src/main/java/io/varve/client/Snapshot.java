@@ -62,6 +62,11 @@ public final class Snapshot {
         return descriptor.getRestoreVersion();
     }
 
+    /** Returns false only if no block has a {@linkplain BlockInfo#getMarkedRows marked row}. The snapshot must have been read as the latest one. */
+    public boolean mayHaveMarkedRows() {
+        return descriptor.getHasDeletionVectors();
+    }
+
     /** Returns this version with futures that complete on {@code executor}, so that any callback of the client can join them. */
     public Snapshot withCallbackExecutor(Executor executor) {
         return new Snapshot(

@@ -61,6 +61,9 @@ public final class VarveSql {
         checkArgument(
                 options.getUpsertKey().isEmpty() || options.getReplaceCondition() == null,
                 "An import takes an upsert key or a replace condition, not both");
+        checkArgument(
+                options.getOrderColumn() == null || !options.getUpsertKey().isEmpty(),
+                "An order column needs an upsert key");
         Job job = database.newJob(write.idempotencyKey(), write.requestId());
         List<String> fileNames = files.stream().map(Path::toString).toList();
         return job.runSteps(() -> {
@@ -92,6 +95,13 @@ public final class VarveSql {
                                         filters.register(filter::close);
                                         return target.newReplacer(
                                                 columns, filter.getRowFilter(), write.idempotencyKey());
+                                    }
+                                    if (options.getOrderColumn() != null) {
+                                        return target.newOrderedUpserter(
+                                                columns,
+                                                options.getUpsertKey(),
+                                                options.getOrderColumn(),
+                                                write.idempotencyKey());
                                     }
                                     return options.getUpsertKey().isEmpty()
                                             ? target.newAppender(columns, write.idempotencyKey())
@@ -188,7 +198,8 @@ public final class VarveSql {
                 rowCount,
                 RewriteResult.fromJob(job, commit.version()).deletedRowCount(),
                 importer.getBlankRowCount(),
-                createdSchema);
+                createdSchema,
+                RewriteResult.getSkippedRowCount(job));
     }
 
     /** To compare the rows of other files with those of a committed job, they are converted to the types at its commit. */

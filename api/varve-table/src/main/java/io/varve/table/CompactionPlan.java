@@ -1,13 +1,16 @@
 package io.varve.table;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.varve.client.BlockInfo;
 import io.varve.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The blocks of one table that one compaction rewrites.
@@ -44,13 +47,13 @@ record CompactionPlan(List<Group> groups, boolean hasRemainingBlocks) {
         return groups.stream().flatMap(group -> group.blocks().stream()).toList();
     }
 
-    /** Returns the groups without the blocks that {@code retained} lacks. */
+    /** Returns the groups without the blocks that {@code retained} lacks, and with the marks that it has. */
     List<Group> retainBlocks(List<BlockInfo> retained) {
-        Set<Long> blockIds = retained.stream().map(BlockInfo::getId).collect(Collectors.toSet());
+        Map<Long, BlockInfo> blocksById = Maps.uniqueIndex(retained, BlockInfo::getId);
         return groups.stream()
                 .map(group -> new Group(
                         group.blocks().stream()
-                                .filter(block -> blockIds.contains(block.getId()))
+                                .flatMap(block -> Stream.ofNullable(blocksById.get(block.getId())))
                                 .toList(),
                         group.addsAllColumns(),
                         group.orderColumns()))
@@ -89,13 +92,15 @@ record CompactionPlan(List<Group> groups, boolean hasRemainingBlocks) {
 
     /**
      * Merges small blocks that are adjacent in the table's clustered column. If the table has a sort key, that is its first
-     * column, and full blocks that overlap in it are sorted together. {@code maxBytes} limits the uncompressed size.
+     * column, and full blocks that overlap in it are sorted together. It also applies the marks of the other small blocks, and of
+     * heavily marked full ones. {@code maxBytes} limits the uncompressed size.
      */
     static CompactionPlan planMerges(TableSnapshot base, int maxCount, long maxBytes) {
         List<Column> sortKey = base.getStoredSchema().getSortKey();
         KeyDistribution.Sampler sampler = new KeyDistribution.Sampler();
         List<BlockInfo> smallBlocks = new ArrayList<>();
         List<BlockInfo> largeBlocks = new ArrayList<>();
+        List<BlockInfo> markedBlocks = new ArrayList<>();
         long largeBlockCount = 0;
         Builder plan = new Builder(maxCount, maxBytes);
         for (BlockInfo block : base.listBlocks(List.of())) {
@@ -105,6 +110,9 @@ record CompactionPlan(List<Group> groups, boolean hasRemainingBlocks) {
                 break;
             }
             sampler.addBlock(BlockStatistics.ofBlock(base.getName(), block), block.getUncompressedSize());
+            if (isSmall(block) ? block.getMarkedRowCount() > 0 : MarkedRows.isHeavilyMarked(base.getName(), block)) {
+                markedBlocks.add(block);
+            }
             if (isSmall(block)) {
                 smallBlocks.add(block);
             } else {
@@ -134,6 +142,12 @@ record CompactionPlan(List<Group> groups, boolean hasRemainingBlocks) {
                 }
             }
         }
+        Set<Long> plannedIds = plan.groups.stream()
+                .flatMap(group -> group.blocks().stream())
+                .map(BlockInfo::getId)
+                .collect(Collectors.toSet());
+        markedBlocks.removeIf(block -> plannedIds.contains(block.getId()));
+        plan.limitBlocks(markedBlocks).forEach(block -> plan.addGroup(Group.ofBlock(block)));
         return maxCount == 0
                 ? new CompactionPlan(List.of(), true)
                 : new CompactionPlan(plan.groups, plan.hasRemainingBlocks);

@@ -22,7 +22,8 @@ public record CompactionStep(int removedBlockCount, int addedBlockCount, boolean
                     result.removedBlockCount(),
                     result.addedBlockCount(),
                     transaction.getRewriter().hasUnsortedBlocks()
-                            || (result.addedBlockCount() < result.removedBlockCount()
+                            || ((result.addedBlockCount() < result.removedBlockCount()
+                                            || transaction.getRewriter().hasAppliedMarks())
                                     && transaction.getRewriter().hasRemainingBlocks()));
         }
     }

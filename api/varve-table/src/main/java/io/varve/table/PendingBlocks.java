@@ -24,7 +24,11 @@ final class PendingBlocks implements AutoCloseable {
     /** {@code copyIndex} counts the earlier copies, and is -1 for a block of new rows. */
     private record TableBlock(String table, EncodedBlock block, int copyIndex) {}
 
+    /** {@code rowCount} is zero for a block of an upsert with an order column, which can be discarded like a copy but holds new rows. */
     private record Copy(String table, int rowCount) {}
+
+    /** A row of the copy that follows {@code copyIndex} other copies of its table. */
+    record CopiedRow(int copyIndex, int row) {}
 
     private final Database database;
     private final List<TableBlock> unstagedBlocks = new ArrayList<>();
@@ -50,6 +54,31 @@ final class PendingBlocks implements AutoCloseable {
     void addCopy(String table, EncodedBlock block) {
         addBlock(new TableBlock(table, block, copies.size()));
         copies.add(new Copy(table, BlockStatistics.parseMetadata(block.metadata).rowCount()));
+    }
+
+    /** Like {@link #addNewBlock}, for a block that {@link #discardCopies} can discard. It must precede all copies. */
+    void addDiscardableBlock(String table, EncodedBlock block) {
+        addBlock(new TableBlock(table, block, copies.size()));
+        copies.add(new Copy(table, 0));
+    }
+
+    /** Locates ascending {@code positions}, which count the rows of {@code table} from the copy at {@code firstIndex} on. */
+    List<CopiedRow> locateRows(String table, int firstIndex, long[] positions) {
+        List<CopiedRow> rows = new ArrayList<>();
+        int tableIndex = 0;
+        long firstPosition = 0;
+        for (int index = 0; rows.size() < positions.length; index++) {
+            Copy copy = copies.get(index);
+            if (copy.table().equals(table) && copy.rowCount() > 0) {
+                long endPosition = firstPosition + (index < firstIndex ? 0 : copy.rowCount());
+                while (rows.size() < positions.length && positions[rows.size()] < endPosition) {
+                    rows.add(new CopiedRow(tableIndex, (int) (positions[rows.size()] - firstPosition)));
+                }
+                firstPosition = endPosition;
+                tableIndex++;
+            }
+        }
+        return rows;
     }
 
     /** Returns the number of rows in the copies that the commit adds to {@code table}. */

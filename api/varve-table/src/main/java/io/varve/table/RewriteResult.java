@@ -38,7 +38,15 @@ public record RewriteResult(
         return job.getResult().stream().skip(2).findFirst();
     }
 
-    static List<Long> encodeValues(long deletedRowCount, long removedBlockCount, long writtenRowCount) {
-        return List.of(deletedRowCount, removedBlockCount, writtenRowCount);
+    /** Returns the number of rows that the upserts of {@code job} skipped, because their order column found a newer row. */
+    public static long getSkippedRowCount(Job job) {
+        return job.getResult().stream().skip(3).findFirst().orElse(0L);
+    }
+
+    static List<Long> encodeValues(
+            long deletedRowCount, long removedBlockCount, long writtenRowCount, long skippedRowCount) {
+        return skippedRowCount == 0
+                ? List.of(deletedRowCount, removedBlockCount, writtenRowCount)
+                : List.of(deletedRowCount, removedBlockCount, writtenRowCount, skippedRowCount);
     }
 }

@@ -197,8 +197,9 @@ public final class RowCodec {
 
     /** Adds to the stored indexes in {@code omitted} all but {@code rowCount} of the other rows, from {@code firstRow} on. */
     private static void omitOtherRows(BitSet omitted, int storedCount, int firstRow, int rowCount) {
-        int start = RowIndexes.toStored(firstRow, omitted);
-        int end = RowIndexes.toStored(firstRow + rowCount - 1, omitted) + 1;
+        RowIndexes.Converter converter = new RowIndexes.Converter(omitted);
+        int start = converter.toStored(firstRow);
+        int end = converter.toStored(firstRow + rowCount - 1) + 1;
         omitted.set(0, start);
         omitted.set(end, storedCount);
     }

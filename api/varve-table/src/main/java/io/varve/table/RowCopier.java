@@ -26,6 +26,9 @@ final class RowCopier implements AutoCloseable {
     private @Nullable BlockWriter writer;
     private @Nullable TableSchema writerSchema;
     private @Nullable RowSorter sorter;
+    private final CopyPositions positions = new CopyPositions();
+    private long rowCount;
+    private long firstSortedRow;
 
     /** {@code consumer} may wait for requests. */
     RowCopier(TableSnapshot base, Consumer<EncodedBlock> consumer) {
@@ -33,9 +36,9 @@ final class RowCopier implements AutoCloseable {
         this.consumer = consumer;
     }
 
-    /** The blocks of one {@code blockGroup} must be consecutive. {@code check} sees all rows and columns of {@code block} first. */
+    /** The blocks of one {@code blockGroup} must be consecutive.  */
     @SuppressWarnings("ReferenceEquality") // A group may have thousands of blocks to compare.
-    void copyRowsExcept(RowBlock block, Group blockGroup, BitSet omittedRows, Consumer<VectorSchemaRoot> check) {
+    void copyRowsExcept(RowBlock block, Group blockGroup, BitSet omittedRows) {
         block.awaitFetch();
         runComputation(() -> {
             if (blockGroup != group) {
@@ -44,10 +47,21 @@ final class RowCopier implements AutoCloseable {
             }
             try (VectorSchemaRoot rows =
                     block.readStoredRows(block.getTableSchema().columns(), allocator)) {
-                check.accept(rows);
+
                 writeRows(rows, selectColumns(rows, block.getInfo().getUncompressedSize()), omittedRows);
             }
         });
+        rowCount += block.getRowCount() - omittedRows.cardinality();
+    }
+
+    /** Returns the number of rows copied so far. */
+    long getRowCount() {
+        return rowCount;
+    }
+
+    /** The result is complete after {@link #flushBlocks}. */
+    CopyPositions getPositions() {
+        return positions;
     }
 
     void flushBlocks() {
@@ -136,6 +150,7 @@ final class RowCopier implements AutoCloseable {
         BlockWriter blockWriter = writer;
         Consumer<VectorSchemaRoot> target = rows -> blockWriter.writeRows(rows, /* isImmutable= */ false);
         if (sorter == null && !group.orderColumns().isEmpty()) {
+            firstSortedRow = rowCount;
             sorter = new RowSorter(schema, group.orderColumns(), RowSorter.getDefaultRunBytes(), target);
         }
         return sorter == null ? target : sorter::addRows;
@@ -146,6 +161,7 @@ final class RowCopier implements AutoCloseable {
             try (RowSorter previous = sorter) {
                 sorter = null;
                 previous.flushRows();
+                positions.addSortedRange(firstSortedRow, rowCount - firstSortedRow, previous.getPositions());
             }
         }
         if (writer != null) {

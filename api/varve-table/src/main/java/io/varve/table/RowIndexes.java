@@ -1,5 +1,6 @@
 package io.varve.table;
 
+import io.varve.client.BlockInfo;
 import java.util.BitSet;
 
 /**
@@ -9,24 +10,28 @@ import java.util.BitSet;
 final class RowIndexes {
     private RowIndexes() {}
 
-    static BitSet toStored(BitSet visible, BitSet omitted) {
-        BitSet stored = new BitSet();
-        int skippedCount = 0;
-        int nextOmitted = omitted.nextSetBit(0);
-        for (int index = visible.nextSetBit(0); index >= 0; index = visible.nextSetBit(index + 1)) {
-            while (nextOmitted >= 0 && nextOmitted <= index + skippedCount) {
+    /** Converts ascending visible indexes, in one pass over the omitted rows. */
+    static final class Converter {
+        private final BitSet omitted;
+        private int skippedCount;
+        private int nextOmitted;
+
+        Converter(BitSet omitted) {
+            this.omitted = omitted;
+            nextOmitted = omitted.nextSetBit(0);
+        }
+
+        int toStored(int visibleIndex) {
+            while (nextOmitted >= 0 && nextOmitted <= visibleIndex + skippedCount) {
                 skippedCount++;
                 nextOmitted = omitted.nextSetBit(nextOmitted + 1);
             }
-            stored.set(index + skippedCount);
+            return visibleIndex + skippedCount;
         }
-        return stored;
     }
 
-    static int toStored(int visibleIndex, BitSet omitted) {
-        BitSet visible = new BitSet();
-        visible.set(visibleIndex);
-        return toStored(visible, omitted).nextSetBit(0);
+    static BitSet toStored(BitSet visible, BitSet omitted) {
+        return visible.stream().map(new Converter(omitted)::toStored).collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     /** Drops the indexes that are omitted. */
@@ -51,5 +56,11 @@ final class RowIndexes {
         BitSet difference = (BitSet) indexes.clone();
         difference.andNot(removed);
         return difference;
+    }
+
+    /** Returns whether a {@code later} listing of a block has all marks of an {@code earlier} one. Only a restore removes any. */
+    static boolean keepsMarks(BlockInfo earlier, BlockInfo later) {
+        return earlier.getMarkVersion() == later.getMarkVersion()
+                || subtract(earlier.getMarkedRows(), later.getMarkedRows()).isEmpty();
     }
 }

@@ -44,6 +44,10 @@ final class RowSorter implements AutoCloseable {
     /** The heap of one {@link Row} with a short key. */
     private static final int ROW_BYTES = 72;
 
+    /** Recording the positions takes 8 bytes for each row. */
+    private static final long MAX_RECORDED_ROW_COUNT =
+            Math.min(Integer.MAX_VALUE - 8, Runtime.getRuntime().maxMemory() / 64);
+
     private final TableSchema schema;
     private final int[] keyIndexes;
     private final long maxRunBytes;
@@ -54,6 +58,9 @@ final class RowSorter implements AutoCloseable {
     private final List<Run> runs = new ArrayList<>();
     private long runBytes;
     private @Nullable FileChannel file;
+    private long addedRowCount;
+    private int passedRowCount;
+    private int @Nullable [] positions;
 
     /** Rows in memory. It has identity semantics. */
     private static final class Batch {
@@ -75,6 +82,9 @@ final class RowSorter implements AutoCloseable {
         final byte[] key;
         final Batch batch;
         final int index;
+
+        /** The number of rows that were added earlier, while positions are recorded. */
+        int ordinal;
 
         Row(byte[] key, Batch batch, int index) {
             long bits = 0;
@@ -100,6 +110,11 @@ final class RowSorter implements AutoCloseable {
         final int index;
         final Queue<Long> chunkOffsets = new ArrayDeque<>();
         final Queue<Row> loadedRows = new ArrayDeque<>();
+
+        /** Those of the run's rows, in order. */
+        int[] ordinals = {};
+
+        int mergedRowCount;
 
         Run(int index) {
             this.index = index;
@@ -139,7 +154,10 @@ final class RowSorter implements AutoCloseable {
                                     schema.columns().get(index).type(),
                                     ArrowRows.NO_DICTIONARIES)
                             .appendRange(firstRow, 0, count)));
-            rows.addAll(listRows(batch));
+            for (Row row : listRows(batch)) {
+                row.ordinal = (int) addedRowCount++;
+                rows.add(row);
+            }
             runBytes += batch.meanRowBytes * count;
             if (runBytes >= maxRunBytes) {
                 spillRun();
@@ -149,11 +167,23 @@ final class RowSorter implements AutoCloseable {
 
     /** Passes all rows to the consumer. */
     void flushRows() {
+        positions = addedRowCount <= MAX_RECORDED_ROW_COUNT ? new int[(int) addedRowCount] : null;
         if (runs.isEmpty()) {
-            sortRun(consumer);
+            Arrays.stream(sortRun(consumer)).forEach(this::recordPosition);
         } else {
             spillRun();
             mergeRuns();
+        }
+    }
+
+    /** After {@link #flushRows}, returns the position in the result of each row as it was added, or null if there were too many. */
+    int @Nullable [] getPositions() {
+        return positions;
+    }
+
+    private void recordPosition(int ordinal) {
+        if (positions != null) {
+            positions[ordinal] = passedRowCount++;
         }
     }
 
@@ -195,7 +225,8 @@ final class RowSorter implements AutoCloseable {
         return result;
     }
 
-    private void sortRun(Consumer<VectorSchemaRoot> target) {
+    /** Returns the ordinals of the rows in their new order, or none if positions are not recorded. */
+    private int[] sortRun(Consumer<VectorSchemaRoot> target) {
         Row[] sorted = rows.toArray(Row[]::new);
         if (WorkMeter.isMetered()) {
             Arrays.sort(sorted, (first, second) -> {
@@ -218,12 +249,15 @@ final class RowSorter implements AutoCloseable {
         List.copyOf(batches).forEach(this::releaseBatch);
         rows.clear();
         runBytes = 0;
+        return addedRowCount <= MAX_RECORDED_ROW_COUNT
+                ? Arrays.stream(sorted).mapToInt(row -> row.ordinal).toArray()
+                : new int[0];
     }
 
     private void spillRun() {
         Run run = new Run(runs.size());
         runs.add(run);
-        sortRun(chunk -> {
+        run.ordinals = sortRun(chunk -> {
             try (ArrowRecordBatch message = RecordBatches.unloadRows(chunk)) {
                 if (file == null) {
                     file = FileChannel.open(Files.createTempFile("varve-sort", null), READ, WRITE, DELETE_ON_CLOSE);
@@ -245,6 +279,9 @@ final class RowSorter implements AutoCloseable {
         long chunkBytes = 0;
         for (Run run = heads.poll(); run != null; run = heads.poll()) {
             Row row = run.loadedRows.remove();
+            if (positions != null) {
+                recordPosition(run.ordinals[run.mergedRowCount++]);
+            }
             chunk.add(row);
             chunkBytes += row.batch.meanRowBytes;
             if (run.loadedRows.isEmpty()) {

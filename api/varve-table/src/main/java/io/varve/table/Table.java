@@ -140,6 +140,13 @@ public final class Table {
         return new TableAppender(transaction, transaction.newUpsert(name, schema, keyColumns));
     }
 
+    /** Like {@link #newUpserter(TableSchema, List, String)}, with an {@linkplain TableTransaction#newUpsert(String, TableSchema, List, String) order column}. */
+    public TableAppender newOrderedUpserter(
+            TableSchema schema, List<String> keyColumns, String orderColumn, @Nullable String idempotencyKey) {
+        TableTransaction transaction = beginTransaction(database.newJob(idempotencyKey, null));
+        return new TableAppender(transaction, transaction.newUpsert(name, schema, keyColumns, orderColumn));
+    }
+
     /** Like {@link #newAppender(TableSchema, String)}, but the commit also deletes the rows that {@code filter} selects. */
     public TableAppender newReplacer(TableSchema schema, RowFilter filter, @Nullable String idempotencyKey) {
         TableTransaction transaction = beginTransaction(database.newJob(idempotencyKey, null));

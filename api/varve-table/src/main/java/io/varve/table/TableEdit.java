@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of a transaction on one table, and the version of that table to which they are applied. */
 final class TableEdit {
+    /** The blocks that a rewrite without a change of rows selects. */
+    enum Compaction {
+        SMALL_BLOCKS,
+        DROPPED_COLUMNS,
+        MARKED_ROWS,
+        SORT
+    }
+
     private final Database database;
     private final String name;
     private final PendingBlocks blocks;
@@ -30,8 +38,7 @@ final class TableEdit {
     private final List<Column> usedColumns = new ArrayList<>();
     private ColumnBindings bindings = new ColumnBindings();
     private @Nullable UpsertKeys keys;
-    private boolean isCompacted;
-    private boolean removesDroppedColumns;
+    private @Nullable Compaction compaction;
     private List<String> orderColumns = List.of();
 
     private @Nullable TableSnapshot base;
@@ -64,7 +71,7 @@ final class TableEdit {
     }
 
     boolean isCompacted() {
-        return isCompacted;
+        return compaction != null;
     }
 
     boolean writesRows() {
@@ -79,19 +86,24 @@ final class TableEdit {
         return keys != null || !filters.isEmpty();
     }
 
-    boolean removesDroppedColumns() {
-        return removesDroppedColumns;
+    @Nullable
+    Compaction getCompaction() {
+        return compaction;
     }
 
-    /** Rewrites the small blocks or, with {@code removesDroppedColumns}, those that have a dropped column. */
-    void addCompaction(boolean removesDroppedColumns) {
-        isCompacted = true;
-        this.removesDroppedColumns = removesDroppedColumns;
+    void addCompaction(Compaction kind) {
+        compaction = kind;
+    }
+
+    /** Returns null unless the edit is an upsert with an order column. */
+    @Nullable
+    OrderedRows getOrderedRows() {
+        return keys == null ? null : keys.getOrderedRows();
     }
 
     /** Rewrites all blocks, in the order of {@code columns}. */
     void addSort(List<String> columns) {
-        isCompacted = true;
+        compaction = Compaction.SORT;
         orderColumns = List.copyOf(columns);
     }
 
@@ -132,11 +144,20 @@ final class TableEdit {
         return base == null ? schema.columns() : base.mapToStoredColumns(schema);
     }
 
-    void addNewBlock(EncodedBlock block, BlockStatistics statistics) {
+    void addNewBounds(BlockStatistics statistics) {
         RowBounds bounds = new RowBounds(statistics.bounds());
         newRowBounds = newRowBounds == null ? bounds : newRowBounds.extendBy(bounds);
+    }
+
+    void addNewBlock(EncodedBlock block) {
         newBlockCount++;
         blocks.addNewBlock(name, block);
+    }
+
+    /** Returns the number of blocks with new rows, which precede the copies. */
+    int countNewBlocks() {
+        OrderedRows ordered = getOrderedRows();
+        return newBlockCount + (ordered == null ? 0 : ordered.getWrittenBlockCount());
     }
 
     /**
@@ -233,7 +254,7 @@ final class TableEdit {
         if (newRowBounds != null) {
             commit.declareInsertion(
                     name,
-                    newBlockCount,
+                    countNewBlocks(),
                     addKeyHashes(newRowBounds.toMessages(selected.orElse(RowBounds.ALL)), writers.size() == 1));
         }
     }
@@ -268,7 +289,7 @@ final class TableEdit {
     private List<TableSchema> listSelectingSchemas() {
         return Stream.concat(
                         filters.stream().map(RowFilter::schema),
-                        Stream.ofNullable(keys).map(UpsertKeys::getSchema))
+                        Stream.ofNullable(keys).map(UpsertKeys::getSelectingSchema))
                 .toList();
     }
 }

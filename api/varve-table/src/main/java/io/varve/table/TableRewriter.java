@@ -4,7 +4,9 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.varve.client.BlockInfo;
+import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.WorkMeter;
@@ -14,65 +16,47 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
- * Finds the blocks that a transaction removes, and copies the rows that it keeps. After a conflict it keeps its work up to the
- * first {@link Segment} of which a block is gone, so that a long rewrite can finish beside the compaction of new blocks.
+ * Finds the rows that a transaction marks and the blocks that it removes, and copies the rows of those that it keeps.
+ *
+ * <p>Each attempt ends with this invariant for the version that it read: every row of a removed block is deleted, or is an unmarked row of a copy.
+ * After a conflict it keeps its work up to the first {@link Segment} of which a block is gone, so that a long rewrite can finish beside the
+ * compaction of new blocks. Beside upserts, its copies <em>inherit</em> their marks. For example, a compaction merges blocks of 10 and 20 rows,
+ * and loses to an upsert that marks row 3 of the second. Its next attempt reads no block, and commits the same copy with row 13 marked.
  */
 final class TableRewriter {
-    private static final int PARALLEL_BLOCK_COUNT = 8;
-
-    /** Above this size of the candidate blocks, an upsert first fetches their key columns alone. */
-    private static final long MAX_SPECULATIVE_BYTES = 8 << 20;
     /** For one table and attempt. Each segment costs a savepoint. */
     private static final int MAX_SEGMENT_COUNT = 16;
-
-    /** The work on one table so far. */
-    private static final class Progress {
-        final byte[] metadata;
-        final Set<Long> seenBlockIds = new HashSet<>();
-        /** The number of deleted rows, by the id of each removed block. */
-        final Map<Long, Integer> removedBlocks = new LinkedHashMap<>();
-
-        Progress(byte[] metadata) {
-            this.metadata = metadata;
-        }
-
-        long countDeletedRows() {
-            return removedBlocks.values().stream().mapToLong(Integer::longValue).sum();
-        }
-
-        void forgetBlock(long blockId) {
-            seenBlockIds.remove(blockId);
-            removedBlocks.remove(blockId);
-        }
-    }
 
     /** Consecutive blocks of one table, whose copies have no rows of other blocks. */
     private static final class Segment {
         final TableEdit edit;
         final List<Group> groups;
-        final List<BlockInfo> sources;
-        /** The rows that an upsert replaces, by block id, as far as they are known. */
-        final Map<Long, BitSet> keyMatches;
 
-        final List<Long> copiedBlockIds = new ArrayList<>();
+        /** For the id of each copied block, the number of rows that the segment copied before it. */
+        final Map<Long, Long> firstRows = new LinkedHashMap<>();
+
+        /** By the index of each copy among those of the table. */
+        final Map<Integer, BitSet> inheritedMarks = new TreeMap<>();
+
         int firstCopyIndex;
-        /** A failed scan loses the rows that it has not encoded yet. */
-        boolean isComplete;
 
-        Segment(TableEdit edit, List<Group> groups, Map<Long, BitSet> keyMatches) {
+        /** Empty until all rows are copied. A failed scan loses the rows that it has not encoded yet. */
+        Optional<CopyPositions> positions = Optional.empty();
+
+        Segment(TableEdit edit, List<Group> groups) {
             this.edit = edit;
             this.groups = groups;
-            sources = groups.stream().flatMap(group -> group.blocks().stream()).toList();
-            this.keyMatches = keyMatches;
         }
     }
 
@@ -80,8 +64,8 @@ final class TableRewriter {
     private final PendingBlocks blocks;
     private final Map<TableEdit, RowSelector> selectors = new HashMap<>();
     private final Map<TableEdit, CompactionPlan> plans = new HashMap<>();
+    private final Map<TableEdit, RewriteProgress> progressByEdit = new HashMap<>();
 
-    private final Map<TableEdit, Progress> progressByEdit = new HashMap<>();
     /** In the order of their copies. */
     private final List<Segment> segments = new ArrayList<>();
 
@@ -113,31 +97,91 @@ final class TableRewriter {
                         !group.orderColumns().isEmpty() && group.countBytes() >= BlockBuilder.TARGET_BYTES / 2);
     }
 
+    /** Returns whether a compaction rewrote a block with marked rows. */
+    boolean hasAppliedMarks() {
+        return plans.values().stream()
+                .flatMap(plan -> plan.listBlocks().stream())
+                .anyMatch(block -> block.getMarkedRowCount() > 0);
+    }
+
     long getDeletedRowCount() {
         return progressByEdit.values().stream()
-                .mapToLong(Progress::countDeletedRows)
+                .mapToLong(progress -> progress.countOmittedRows() + progress.countMarkedRows())
                 .sum();
     }
 
-    List<Long> getRemovedBlockIds(TableEdit edit) {
-        Progress progress = progressByEdit.get(edit);
-        return progress == null ? List.of() : List.copyOf(progress.removedBlocks.keySet());
+    long countRemovedBlocks() {
+        return progressByEdit.values().stream()
+                .mapToLong(progress -> progress.getRemovedBlockIds().size())
+                .sum();
+    }
+
+    /** Adds the removals and the marks of {@code edit} to {@code commit}. Returns whether it removes a block. */
+    boolean addChanges(TableEdit edit, CommitBuilder commit) {
+        RewriteProgress progress = progressByEdit.get(edit);
+        if (progress == null) {
+            return false;
+        }
+        progress.addChanges(edit.getName(), commit);
+        getInheritedMarks(edit)
+                .forEach((index, rows) -> commit.markAddedRows(edit.getName(), edit.countNewBlocks() + index, rows));
+        boolean removesBlocks = !progress.getRemovedBlockIds().isEmpty();
+        if (removesBlocks && edit.isCompacted()) {
+            commit.declareRowsUnchanged(edit.getName());
+        }
+        return removesBlocks;
     }
 
     /** Applies {@code edits} to their bases. With {@code keepsNewRows}, only rows of the first call's bases are deleted. */
     void rewriteTables(Collection<TableEdit> edits, boolean keepsNewRows) {
+        progressByEdit
+                .entrySet()
+                .removeIf(entry -> !Arrays.equals(
+                        entry.getValue().metadata,
+                        requireNonNull(entry.getKey().getBase()).getMetadata()));
+        Map<TableEdit, List<BlockInfo>> candidates = listCandidates(edits, keepsNewRows);
+        Map<TableEdit, KeyLookup.Result> lookups = new HashMap<>();
+        candidates.forEach((edit, listed) -> {
+            RewriteProgress progress = getProgress(edit);
+            progress.beginAttempt(listed);
+            if (progress.lookup != null) {
+                lookups.put(edit, progress.lookup.findRows(requireNonNull(edit.getBase()), listed));
+            }
+        });
+        writeOrderedRows(edits, lookups);
+        MarkBudget budget = new MarkBudget();
+        int firstStaleIndex = Iterables.indexOf(segments, segment -> !tryKeepSegment(segment, budget));
+        if (firstStaleIndex >= 0) {
+            discardSegments(firstStaleIndex);
+        }
+        // The newest blocks of each table are the likeliest to be compacted, so they come last.
+        List<Segment> lastSegments = new ArrayList<>();
+        for (TableEdit edit : candidates.keySet()) {
+            getProgress(edit)
+                    .planMarks(
+                            edit.getName(),
+                            lookups.getOrDefault(edit, KeyLookup.Result.EMPTY).replacedRows(),
+                            budget);
+            List<Segment> planned = planSegments(edit);
+            planned.subList(0, planned.size() - 1).forEach(this::rewriteSegment);
+            lastSegments.add(Iterables.getLast(planned));
+        }
+        lastSegments.forEach(this::rewriteSegment);
+        candidates.keySet().forEach(this::verifyChanges);
+    }
+
+    private Map<TableEdit, List<BlockInfo>> listCandidates(Collection<TableEdit> edits, boolean keepsNewRows) {
         Map<TableEdit, List<BlockInfo>> candidates = new LinkedHashMap<>();
         int mergedBlockCount = 0;
         int mergedTableCount = 0;
         for (TableEdit edit : edits) {
             TableSnapshot base = edit.getBase();
             if (base != null && edit.isCompacted()) {
-                int maxCount =
-                        mergedTableCount < Limits.MAX_TABLES_PER_COMMIT ? maxMergedBlockCount - mergedBlockCount : 0;
-                CompactionPlan plan = planCompaction(edit, base, maxCount);
-                plans.put(edit, plan);
-                hasRemainingBlocks |= plan.hasRemainingBlocks();
-                List<BlockInfo> merged = plan.listBlocks();
+                int maxCount = mergedTableCount < Limits.MAX_TABLES_PER_COMMIT
+                        ? Math.max(0, maxMergedBlockCount - mergedBlockCount)
+                        : 0;
+                List<BlockInfo> merged =
+                        relistPlannedBlocks(edit, base).orElseGet(() -> planCompaction(edit, base, maxCount));
                 mergedBlockCount += merged.size();
                 mergedTableCount += merged.isEmpty() ? 0 : 1;
                 candidates.put(edit, merged);
@@ -151,109 +195,137 @@ final class TableRewriter {
                 candidates.put(edit, listed);
             }
         }
-        discardStaleWork(candidates);
-        // The newest blocks of each table are the likeliest to be compacted, so they come last.
-        List<Segment> lastSegments = new ArrayList<>();
-        candidates.forEach((edit, editCandidates) -> {
-            List<Segment> planned = planSegments(edit, editCandidates);
-            planned.subList(0, planned.size() - 1).forEach(this::rewriteSegment);
-            lastSegments.add(Iterables.getLast(planned));
-        });
-        lastSegments.forEach(this::rewriteSegment);
-        candidates.forEach((edit, editCandidates) -> verifyRowCounts(edit, editCandidates, getProgress(edit)));
+        return candidates;
     }
 
-    private Progress getProgress(TableEdit edit) {
+    /**
+     * Returns the blocks of the previous attempt's plan with their present marks, if all remain. A new plan would add the blocks of the
+     * upsert that won, and their copying would give the next upsert time to win too.
+     */
+    private Optional<List<BlockInfo>> relistPlannedBlocks(TableEdit edit, TableSnapshot base) {
+        CompactionPlan plan = plans.get(edit);
+        if (plan == null || !progressByEdit.containsKey(edit)) {
+            return Optional.empty();
+        }
+        Set<Long> blockIds = plan.listBlocks().stream().map(BlockInfo::getId).collect(Collectors.toSet());
+        return Optional.of(Streams.stream(base.listBlocks(List.of()))
+                        .filter(block -> blockIds.contains(block.getId()))
+                        .limit(blockIds.size())
+                        .toList())
+                .filter(listed -> listed.size() == blockIds.size());
+    }
+
+    private List<BlockInfo> planCompaction(TableEdit edit, TableSnapshot base, int maxCount) {
+        CompactionPlan plan = switch (requireNonNull(edit.getCompaction())) {
+            case SMALL_BLOCKS -> CompactionPlan.planMerges(base, maxCount, maxMergedBytes);
+            case DROPPED_COLUMNS -> CompactionPlan.ofBlocks(DroppedColumns.selectBlocks(base, maxCount));
+            case MARKED_ROWS -> CompactionPlan.ofBlocks(MarkedRows.selectBlocks(base, maxCount));
+            case SORT ->
+                CompactionPlan.planSort(
+                        base, edit.getOrderColumns(), /* separatesSmallBlocks= */ plans.containsKey(edit));
+        };
+        plans.put(edit, plan);
+        hasRemainingBlocks |= plan.hasRemainingBlocks();
+        return plan.listBlocks();
+    }
+
+    private RewriteProgress getProgress(TableEdit edit) {
         return progressByEdit.computeIfAbsent(
-                edit, key -> new Progress(requireNonNull(edit.getBase()).getMetadata()));
+                edit, key -> new RewriteProgress(requireNonNull(edit.getBase()).getMetadata(), edit.getKeys()));
     }
 
-    /** Proves from the metadata of the removed and the added blocks that each removed row was copied or selected. */
-    private void verifyRowCounts(TableEdit edit, List<BlockInfo> candidates, Progress progress) {
-        Set<Long> removedIds = progress.removedBlocks.keySet();
-        long removedRowCount = 0;
-        for (BlockInfo block : candidates) {
-            verify(
-                    progress.seenBlockIds.contains(block.getId()),
-                    "The rewrite of table '%s' did not scan block %s",
-                    edit.getName(),
-                    block.getId());
-            if (removedIds.contains(block.getId())) {
-                removedRowCount +=
-                        BlockStatistics.ofBlock(edit.getName(), block).rowCount();
+    /** Adds the rows of the upserts with an order column. They precede all copies, so a change of them discards all work on blocks. */
+    private void writeOrderedRows(Collection<TableEdit> edits, Map<TableEdit, KeyLookup.Result> lookups) {
+        Map<TableEdit, Set<OrderedRows.NewRow>> outdatedRows = new LinkedHashMap<>();
+        edits.stream()
+                .filter(edit -> edit.getOrderedRows() != null)
+                .forEach(edit -> outdatedRows.put(
+                        edit, lookups.getOrDefault(edit, KeyLookup.Result.EMPTY).outdatedRows()));
+        if (outdatedRows.entrySet().stream()
+                .allMatch(
+                        entry -> requireNonNull(entry.getKey().getOrderedRows()).isWrittenWithout(entry.getValue()))) {
+            return;
+        }
+        segments.clear();
+        progressByEdit
+                .values()
+                .forEach(progress -> List.copyOf(progress.getRemovedBlockIds()).forEach(progress::forgetBlock));
+        blocks.discardCopies(0);
+        blocks.markCopyIndex();
+        outdatedRows.forEach((edit, rows) -> requireNonNull(edit.getOrderedRows())
+                .writeBlocks(rows, block -> blocks.addDiscardableBlock(edit.getName(), block)));
+    }
+
+    /** Returns whether the copies of {@code segment} are still valid, with the marks that it then inherits. */
+    private boolean tryKeepSegment(Segment segment, MarkBudget budget) {
+        RewriteProgress progress = getProgress(segment.edit);
+        if (segment.positions.isEmpty() || !progress.getRemovedBlockIds().containsAll(segment.firstRows.keySet())) {
+            return false;
+        }
+        LongStream.Builder positions = LongStream.builder();
+        for (Map.Entry<Long, Long> source : segment.firstRows.entrySet()) {
+            for (int row : progress.findLateMarks(source.getKey()).stream().toArray()) {
+                OptionalLong position = segment.positions.get().findPosition(source.getValue() + row);
+                if (position.isEmpty()) {
+                    return false;
+                }
+                positions.add(position.getAsLong());
             }
         }
-        long deletedRowCount = progress.countDeletedRows();
-        long copiedRowCount = blocks.getCopiedRowCount(edit.getName());
-        verify(
-                removedRowCount == copiedRowCount + deletedRowCount && (edit.selectsRows() || deletedRowCount == 0),
-                "The rewrite of table '%s' removes %s rows, but copied %s and deleted %s",
-                edit.getName(),
-                removedRowCount,
-                copiedRowCount,
-                deletedRowCount);
+        segment.inheritedMarks.clear();
+        blocks.locateRows(
+                        segment.edit.getName(),
+                        segment.firstCopyIndex,
+                        positions.build().sorted().toArray())
+                .forEach(copied -> segment.inheritedMarks
+                        .computeIfAbsent(copied.copyIndex(), index -> new BitSet())
+                        .set(copied.row()));
+        return segment.inheritedMarks.values().stream().allMatch(rows -> budget.tryAddVector(rows.cardinality()));
     }
 
-    /** Forgets the work on blocks that are no longer {@code candidates}, and on tables whose schema has changed. */
-    private void discardStaleWork(Map<TableEdit, List<BlockInfo>> candidates) {
-        progressByEdit
-                .entrySet()
-                .removeIf(entry -> !Arrays.equals(
-                        entry.getValue().metadata,
-                        requireNonNull(entry.getKey().getBase()).getMetadata()));
-        candidates.forEach((edit, editCandidates) -> {
-            Set<Long> blockIds = editCandidates.stream().map(BlockInfo::getId).collect(Collectors.toSet());
-            getProgress(edit).seenBlockIds.retainAll(blockIds);
-            getProgress(edit).removedBlocks.keySet().retainAll(blockIds);
-        });
-        int firstStaleIndex = Iterables.indexOf(
-                segments,
-                segment -> !segment.isComplete
-                        || !getProgress(segment.edit).removedBlocks.keySet().containsAll(segment.copiedBlockIds));
-        if (firstStaleIndex >= 0) {
-            // A transaction can discard only its last blocks.
-            List<Segment> discarded = segments.subList(firstStaleIndex, segments.size());
-            blocks.discardCopies(discarded.get(0).firstCopyIndex);
-            discarded.forEach(segment -> segment.copiedBlockIds.forEach(getProgress(segment.edit)::forgetBlock));
-            discarded.clear();
-        }
+    /** A transaction can discard only its last blocks. */
+    private void discardSegments(int firstIndex) {
+        List<Segment> discarded = segments.subList(firstIndex, segments.size());
+        blocks.discardCopies(discarded.get(0).firstCopyIndex);
+        discarded.forEach(segment -> segment.firstRows.keySet().forEach(getProgress(segment.edit)::forgetBlock));
+        discarded.clear();
     }
 
-    /** Returns at least one segment, with the {@code candidates} that must still be read. */
-    private List<Segment> planSegments(TableEdit edit, List<BlockInfo> candidates) {
-        Progress progress = getProgress(edit);
-        TableSnapshot base = requireNonNull(edit.getBase());
-        TableSchema schema = base.getSchema();
+    private Map<Integer, BitSet> getInheritedMarks(TableEdit edit) {
+        Map<Integer, BitSet> marks = new TreeMap<>();
+        segments.stream()
+                .filter(segment -> segment.edit.equals(edit))
+                .forEach(segment -> marks.putAll(segment.inheritedMarks));
+        return marks;
+    }
+
+    /** Returns at least one segment, with the candidates that must still be read. */
+    private List<Segment> planSegments(TableEdit edit) {
+        RewriteProgress progress = getProgress(edit);
         RowSelector selector = selectors.get(edit);
-        UpsertKeys keys = edit.getKeys();
-        if (selector != null) {
-            candidates.stream()
-                    .filter(block -> !selector.maySelectRows(block.getId()))
-                    .forEach(block -> progress.seenBlockIds.add(block.getId()));
-        }
-        List<BlockInfo> unseen = candidates.stream()
-                .filter(block -> !progress.seenBlockIds.contains(block.getId()))
-                .toList();
-        Map<Long, BitSet> keyMatches = matchKeyColumns(edit, base, unseen);
-        boolean writesAllColumns = keys != null && keys.hasAllColumns(schema);
+        boolean readsAllBlocks = edit.isCompacted() || !edit.getFilters().isEmpty();
         List<BlockInfo> needed = new ArrayList<>();
-        for (BlockInfo block : unseen) {
-            BitSet matches = keyMatches.get(block.getId());
-            if (matches != null
-                    && writesAllColumns
-                    && matches.cardinality()
-                            == BlockStatistics.ofBlock(base.getName(), block).rowCount()) {
-                progress.removedBlocks.put(block.getId(), matches.cardinality());
-            } else if (matches == null || !matches.isEmpty()) {
-                needed.add(block);
+        for (BlockInfo block : progress.getCandidates()) {
+            if (progress.isSeen(block.getId())) {
                 continue;
             }
-            progress.seenBlockIds.add(block.getId());
+            BitSet replacedRows = progress.getReplacedRows(block.getId());
+            if (selector != null
+                    ? !selector.maySelectRows(block.getId())
+                    : !readsAllBlocks && !progress.needsRewrite(block.getId())) {
+                progress.keepBlock(block);
+            } else if (!readsAllBlocks
+                    && replacedRows.cardinality()
+                            == BlockStatistics.ofBlock(edit.getName(), block).rowCount()) {
+                progress.removeBlock(block, replacedRows);
+            } else {
+                needed.add(block);
+            }
         }
         CompactionPlan plan = plans.get(edit);
         List<Group> groups = plan == null ? CompactionPlan.ofBlocks(needed).groups() : plan.retainBlocks(needed);
         return splitBeforeSmallBlocks(groups).stream()
-                .map(sources -> new Segment(edit, sources, keyMatches))
+                .map(sources -> new Segment(edit, sources))
                 .toList();
     }
 
@@ -280,73 +352,75 @@ final class TableRewriter {
     }
 
     private void rewriteSegment(Segment segment) {
-        TableEdit edit = segment.edit;
-        TableSnapshot base = requireNonNull(edit.getBase());
-        Progress progress = getProgress(edit);
-        RowSelector selector = selectors.get(edit);
-        UpsertKeys keys = edit.getKeys();
+        TableSnapshot base = requireNonNull(segment.edit.getBase());
         segment.firstCopyIndex = blocks.markCopyIndex();
         segments.add(segment);
+        List<BlockInfo> sources = segment.groups.stream()
+                .flatMap(group -> group.blocks().stream())
+                .toList();
         // The fetched blocks, and about as many bytes of staged copies.
         long storedBytes =
-                2 * segment.sources.stream().mapToLong(BlockInfo::getStoredSize).sum();
+                2 * sources.stream().mapToLong(BlockInfo::getStoredSize).sum();
         WorkMeter.reserveBytes(storedBytes);
         Map<Long, Group> groupsByBlockId = new HashMap<>();
         segment.groups.forEach(group -> group.blocks().forEach(block -> groupsByBlockId.put(block.getId(), group)));
         try (RowCopier copier = new RowCopier(base, block -> blocks.addCopy(base.getName(), block))) {
-            for (RowBlock block : base.readBlocks(segment.sources)) {
-                BitSet deleted = selector == null ? edit.matchFilters(block) : selector.selectRows(block);
-                BitSet replaced = keys == null
-                        ? new BitSet()
-                        : segment.keyMatches.computeIfAbsent(block.getInfo().getId(), id -> keys.matchRows(block));
-                replaced.andNot(deleted);
-                deleted.or(replaced);
-                progress.seenBlockIds.add(block.getInfo().getId());
-                if (deleted.isEmpty() && !edit.isCompacted()) {
-                    continue;
-                }
-                progress.removedBlocks.put(block.getInfo().getId(), deleted.cardinality());
-                segment.copiedBlockIds.add(block.getInfo().getId());
-                copier.copyRowsExcept(
-                        block,
+            for (RowBlock block : base.readBlocks(sources)) {
+                rewriteBlock(
+                        segment,
                         requireNonNull(groupsByBlockId.get(block.getInfo().getId())),
-                        deleted,
-                        rows -> {
-                            if (keys != null) {
-                                keys.checkOmittedColumns(rows, replaced);
-                            }
-                        });
+                        block,
+                        copier);
             }
             copier.flushBlocks();
-            segment.isComplete = true;
+            segment.positions = Optional.of(copier.getPositions());
         } finally {
             WorkMeter.releaseBytes(storedBytes);
         }
     }
 
-    /** Returns the replaced rows by block id, or nothing if fetching the whole blocks is cheaper or needed anyway. */
-    private static Map<Long, BitSet> matchKeyColumns(TableEdit edit, TableSnapshot base, List<BlockInfo> candidates) {
-        UpsertKeys keys = edit.getKeys();
-        Map<Long, BitSet> matches = new ConcurrentHashMap<>();
-        if (keys == null
-                || !edit.getFilters().isEmpty()
-                || candidates.stream().mapToLong(BlockInfo::getStoredSize).sum() <= MAX_SPECULATIVE_BYTES) {
-            return matches;
+    private void rewriteBlock(Segment segment, Group group, RowBlock block, RowCopier copier) {
+        TableEdit edit = segment.edit;
+        RewriteProgress progress = getProgress(edit);
+        RowSelector selector = selectors.get(edit);
+        BlockInfo info = block.getInfo();
+        BitSet filtered = selector == null ? edit.matchFilters(block) : selector.selectRows(block);
+        if (filtered.isEmpty() && !edit.isCompacted() && !progress.needsRewrite(info.getId())) {
+            progress.keepBlock(info);
+            return;
         }
-        for (List<RowBlock> group :
-                Iterables.partition(base.readBlocks(candidates, keys.getSchema().columns()), PARALLEL_BLOCK_COUNT)) {
-            group.parallelStream().forEach(block -> matches.put(block.getInfo().getId(), keys.matchRows(block)));
-        }
-        return matches;
+        BitSet markedRows = info.getMarkedRows();
+        BitSet deletedRows = RowIndexes.toStored(filtered, markedRows);
+        progress.exemptRows(info.getId(), deletedRows);
+        deletedRows.or(progress.getReplacedRows(info.getId()));
+        progress.removeBlock(info, deletedRows);
+        segment.firstRows.put(info.getId(), copier.getRowCount());
+        copier.copyRowsExcept(block, group, RowIndexes.toVisible(deletedRows, markedRows));
     }
 
-    private CompactionPlan planCompaction(TableEdit edit, TableSnapshot base, int maxCount) {
-        if (edit.removesDroppedColumns()) {
-            return CompactionPlan.ofBlocks(DroppedColumns.selectBlocks(base, maxCount));
+    /** Proves from the metadata of the removed and the added blocks that each removed row was copied or selected. */
+    private void verifyChanges(TableEdit edit) {
+        RewriteProgress progress = getProgress(edit);
+        for (BlockInfo block : progress.getCandidates()) {
+            verify(
+                    progress.isSeen(block.getId()),
+                    "The rewrite of table '%s' did not scan block %s",
+                    edit.getName(),
+                    block.getId());
         }
-        return edit.getOrderColumns().isEmpty()
-                ? CompactionPlan.planMerges(base, maxCount, maxMergedBytes)
-                : CompactionPlan.planSort(
-                        base, edit.getOrderColumns(), /* separatesSmallBlocks= */ plans.containsKey(edit));
+        long removedRowCount = progress.countRemovedRows(edit.getName());
+        long deletedRowCount = progress.countOmittedRows();
+        long copiedRowCount = blocks.getCopiedRowCount(edit.getName())
+                - getInheritedMarks(edit).values().stream()
+                        .mapToLong(BitSet::cardinality)
+                        .sum();
+        verify(
+                removedRowCount == copiedRowCount + deletedRowCount && (edit.selectsRows() || deletedRowCount == 0),
+                "The rewrite of table '%s' removes %s rows, but copied %s and deleted %s",
+                edit.getName(),
+                removedRowCount,
+                copiedRowCount,
+                deletedRowCount);
+        progress.checkOmittedColumns(requireNonNull(edit.getBase()));
     }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +81,7 @@ public final class TableTransaction implements AutoCloseable {
 
     /** Starts an append of rows that have {@code schema}: any of the table's columns. It creates an absent table. */
     public TableWriter newAppend(String table, TableSchema schema) {
-        return addWriter(table, schema, null);
+        return addWriter(table, schema, null, null);
     }
 
     /**
@@ -88,7 +89,16 @@ public final class TableTransaction implements AutoCloseable {
      * repeated or has a null fails the transaction, as does a replaced row with a value in a column that {@code schema} lacks.
      */
     public TableWriter newUpsert(String table, TableSchema schema, List<String> keyColumns) {
-        return addWriter(table, schema, keyColumns);
+        return addWriter(table, schema, keyColumns, null);
+    }
+
+    /**
+     * Like {@link #newUpsert(String, TableSchema, List)}, but a row is skipped if the table or the upsert has a row with its key and a greater
+     * value in {@code orderColumn}. Of the upsert's rows with one key and equal values, the last counts. The rows stay in memory until
+     * the commit, and the transaction must not also delete rows of {@code table}.
+     */
+    public TableWriter newUpsert(String table, TableSchema schema, List<String> keyColumns, String orderColumn) {
+        return addWriter(table, schema, keyColumns, orderColumn);
     }
 
     /**
@@ -129,7 +139,7 @@ public final class TableTransaction implements AutoCloseable {
 
     /** Merges the small blocks of {@code tables}, which must have no other operation. */
     void compactTables(List<String> tables) {
-        tables.forEach(table -> getEdit(table).addCompaction(/* removesDroppedColumns= */ false));
+        tables.forEach(table -> getEdit(table).addCompaction(TableEdit.Compaction.SMALL_BLOCKS));
         operations.add(() -> List.of("compact"));
         operations.add(() -> tables);
     }
@@ -143,8 +153,16 @@ public final class TableTransaction implements AutoCloseable {
 
     /** Rewrites blocks of {@code table} that have a dropped column. It must have no other operation. */
     void removeDroppedColumns(String table) {
-        getEdit(table).addCompaction(/* removesDroppedColumns= */ true);
+        getEdit(table).addCompaction(TableEdit.Compaction.DROPPED_COLUMNS);
         operations.add(() -> List.of("remove-dropped-columns", table));
+    }
+
+    /** Rewrites the blocks of {@code tables} that have marked rows. They must have no other operation. */
+    void removeMarkedRows(List<String> tables) {
+        tables.forEach(table -> getEdit(table).addCompaction(TableEdit.Compaction.MARKED_ROWS));
+        rewriter.limitCompaction(MarkedRows.MAX_REWRITTEN_BLOCKS, Long.MAX_VALUE);
+        operations.add(() -> List.of("remove-marked-rows"));
+        operations.add(() -> tables);
     }
 
     TableRewriter getRewriter() {
@@ -180,12 +198,17 @@ public final class TableTransaction implements AutoCloseable {
     }
 
     /** {@code keyColumns} is null for an append. */
-    private TableWriter addWriter(String table, TableSchema schema, @Nullable List<String> keyColumns) {
+    private TableWriter addWriter(
+            String table, TableSchema schema, @Nullable List<String> keyColumns, @Nullable String orderColumn) {
         return runStep(() -> {
             TableEdit edit = getEdit(table);
             if (keyColumns != null) {
                 edit.checkUnwritten();
             }
+            checkState(
+                    orderColumn == null || edit.getFilters().isEmpty(),
+                    "The transaction deletes rows of table '%s', so its upsert cannot have an order column",
+                    table);
             if (!isCommitted) {
                 edit.addUsedColumns(schema);
                 retrySteps(
@@ -195,7 +218,7 @@ public final class TableTransaction implements AutoCloseable {
                         },
                         /* retriesExpiry= */ true);
             }
-            TableWriter writer = new TableWriter(this, edit, schema, keyColumns);
+            TableWriter writer = new TableWriter(this, edit, schema, keyColumns, orderColumn);
             edit.addWriter(writer);
             operations.add(writer::flushBlocks);
             return writer;
@@ -237,9 +260,7 @@ public final class TableTransaction implements AutoCloseable {
                         edit.checkColumns();
                     }
                     rewriter.rewriteTables(edits.values(), isDelete);
-                    long removedBlockCount = edits.values().stream()
-                            .mapToLong(edit -> rewriter.getRemovedBlockIds(edit).size())
-                            .sum();
+                    long removedBlockCount = rewriter.countRemovedBlocks();
                     if (!writesRows
                             && removedBlockCount == 0
                             && options.offsets().isEmpty()) {
@@ -256,6 +277,10 @@ public final class TableTransaction implements AutoCloseable {
                             removedBlockCount,
                             edits.values().stream()
                                     .mapToLong(TableEdit::countWrittenRows)
+                                    .sum(),
+                            edits.values().stream()
+                                    .flatMap(edit -> Stream.ofNullable(edit.getOrderedRows()))
+                                    .mapToLong(OrderedRows::getSkippedRowCount)
                                     .sum()));
                     return Optional.of(commit.commit());
                 },
@@ -286,11 +311,9 @@ public final class TableTransaction implements AutoCloseable {
         CommitBuilder commit = options.applyTo(blocks.newCommit(/* namesSchemas= */ !isCommitted));
         List<String> createdTables = new ArrayList<>();
         for (TableEdit edit : edits.values()) {
-            List<Long> removedBlockIds = rewriter.getRemovedBlockIds(edit);
-            if (edit.writesRows() || !removedBlockIds.isEmpty()) {
+            if (rewriter.addChanges(edit, commit) || edit.writesRows()) {
                 edit.expectSchema(commit);
             }
-            removedBlockIds.forEach(blockId -> commit.removeBlock(edit.getName(), blockId));
             if (createsTables && edit.writesRows() && edit.getBase() == null) {
                 edit.createTable(commit);
                 createdTables.add(edit.getName());

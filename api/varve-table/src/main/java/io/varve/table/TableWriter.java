@@ -18,13 +18,22 @@ public final class TableWriter {
     private long rowCount;
 
     /** {@code keyColumns} is null for an append. */
-    TableWriter(TableTransaction transaction, TableEdit edit, TableSchema schema, @Nullable List<String> keyColumns) {
+    TableWriter(
+            TableTransaction transaction,
+            TableEdit edit,
+            TableSchema schema,
+            @Nullable List<String> keyColumns,
+            @Nullable String orderColumn) {
         this.transaction = transaction;
         this.edit = edit;
         this.schema = schema;
         storedColumns = edit.mapToStoredColumns(schema);
-        keys = keyColumns == null ? null : new UpsertKeys(schema, storedColumns, keyColumns);
-        arguments = listArguments(keys == null ? "append" : "upsert " + keys.getNames(), edit.getName(), schema);
+        keys = keyColumns == null ? null : new UpsertKeys(schema, storedColumns, keyColumns, orderColumn);
+        String order = orderColumn == null
+                ? ""
+                : " order by " + schema.getColumn(orderColumn).name();
+        arguments =
+                listArguments(keys == null ? "append" : "upsert " + keys.getNames() + order, edit.getName(), schema);
         writer = new BlockWriter(schema, storedColumns, this::addBlock);
     }
 
@@ -91,6 +100,9 @@ public final class TableWriter {
         if (transaction.getJob().isRepeatable()) {
             arguments.add(block.hashRows());
         }
-        edit.addNewBlock(block, statistics);
+        edit.addNewBounds(statistics);
+        if (keys == null || keys.getOrderedRows() == null) {
+            edit.addNewBlock(block);
+        }
     }
 }

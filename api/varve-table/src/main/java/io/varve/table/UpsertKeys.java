@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
@@ -21,11 +22,9 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of an upsert's rows, which select the existing rows to replace. */
@@ -36,12 +35,18 @@ final class UpsertKeys {
     /** Up to this many keys send their hashes to the leader, so that upserts with interleaved keys do not conflict. */
     private static final int MAX_SENT_HASH_COUNT = 2000;
 
+    /** The kinds for which {@link #createKeyReader} changes the bytes of a value. */
+    private static final ImmutableSet<ColumnType.Kind> NORMALIZED_KINDS =
+            ImmutableSet.of(ColumnType.Kind.FLOATING_POINT, ColumnType.Kind.FORMATTED_TEXT, ColumnType.Kind.JSON);
+
     // A random seed prevents keys that are made to collide.
     private final Hasher128 hasher =
             Hashing.xxh3_128(ThreadLocalRandom.current().nextLong());
     private final KeyHashSet hashes = new KeyHashSet();
     private final Map<String, NavigableSet<byte[]>> sortKeys = new HashMap<>();
     private final List<Integer> sentHashes = new ArrayList<>();
+    private final KeyFilter filter = new KeyFilter();
+    private final @Nullable OrderedRows orderedRows;
     private final TableSchema rowSchema;
     private final TableSchema keySchema;
     private final List<String> storedNames;
@@ -49,13 +54,14 @@ final class UpsertKeys {
     private final List<String> orderedNames;
 
     private @Nullable RowBounds bounds;
+    private long rowCount;
 
     /** New blocks hold each column of {@code rowSchema} as the corresponding one of {@code storedColumns}. */
-    UpsertKeys(TableSchema rowSchema, List<Column> storedColumns, List<String> keyNames) {
+    UpsertKeys(TableSchema rowSchema, List<Column> storedColumns, List<String> keyNames, @Nullable String orderName) {
         checkArgument(!keyNames.isEmpty(), "An upsert needs at least one key column");
         this.rowSchema = rowSchema;
         keySchema = new TableSchema(keyNames.stream()
-                .map(name -> findKeyColumn(rowSchema, name))
+                .map(name -> findScalarColumn("Key", rowSchema, name))
                 .distinct()
                 .toList());
         storedNames = keySchema.columns().stream()
@@ -67,10 +73,24 @@ final class UpsertKeys {
                 .map(Column::name)
                 .filter(storedNames::contains)
                 .toList();
+        orderedRows = orderName == null
+                ? null
+                : new OrderedRows(rowSchema, storedColumns, findScalarColumn("Order", rowSchema, orderName));
     }
 
-    TableSchema getSchema() {
-        return keySchema;
+    /** Returns the key columns, and then the order column. */
+    TableSchema getSelectingSchema() {
+        return new TableSchema(Stream.concat(
+                        keySchema.columns().stream(),
+                        Stream.ofNullable(orderedRows).map(OrderedRows::getOrderColumn))
+                .distinct()
+                .toList());
+    }
+
+    /** Returns null without an order column. */
+    @Nullable
+    OrderedRows getOrderedRows() {
+        return orderedRows;
     }
 
     List<String> getNames() {
@@ -83,24 +103,33 @@ final class UpsertKeys {
         return bounds;
     }
 
-    /** Adds the keys of {@code block}, or throws {@link TableException} for one that is null or repeated. */
+    /** Adds the keys of {@code block}, or throws {@link TableException} for one that is null, or is repeated without an order column. */
     void addKeys(EncodedBlock block, BlockStatistics statistics) {
         Map<String, ArrowArray> columns =
                 ArrowBlock.parseContent(block.content, block.content.length).getColumns();
         List<ArrowArray> arrays = storedNames.stream()
                 .map(name -> requireNonNull(columns.get(name)))
                 .toList();
-        for (HashValue128 hash : hashKeys(hasher, arrays)) {
-            if (hash == null || !hashes.add(hash)) {
+        List<HashValue128> blockHashes = new ArrayList<>();
+        BitSet firstRows = new BitSet();
+        for (HashValue128 hash : hashKeys(hasher, arrays, IntStream.range(0, statistics.rowCount()))) {
+            rowCount++;
+            boolean isFirst = hash != null && hashes.add(hash);
+            if (hash == null || (!isFirst && orderedRows == null)) {
                 throw new TableException("Row %d of the upsert %s in the key %s; each row needs a key of its own"
-                        .formatted(
-                                hashes.size() + 1, hash == null ? "has a null" : "equals an earlier row", getNames()));
+                        .formatted(rowCount, hash == null ? "has a null" : "equals an earlier row", getNames()));
             }
+            firstRows.set(blockHashes.size(), isFirst);
+            blockHashes.add(hash);
         }
+        if (orderedRows != null) {
+            orderedRows.addBlock(block, columns, blockHashes);
+        }
+        filter.addKeys(selectPlainArrays(arrays), statistics.rowCount());
         RowBounds added = new RowBounds(Maps.filterKeys(statistics.bounds(), orderedNames::contains));
         bounds = bounds == null ? added : bounds.extendBy(added);
         if (hashes.size() <= MAX_SENT_HASH_COUNT) {
-            hashKeys(Hashing.xxh3_128(), arrays)
+            hashKeys(Hashing.xxh3_128(), arrays, firstRows.stream())
                     .forEach(hash -> sentHashes.add(requireNonNull(hash).getAsInt()));
         }
         if (hashes.size() > MAX_SORTED_KEY_COUNT) {
@@ -141,39 +170,38 @@ final class UpsertKeys {
                 });
     }
 
-    /** Returns the indexes of the rows of {@code block} that have one of the keys. Thread-safe. */
-    BitSet matchRows(RowBlock block) {
-        try (BufferAllocator allocator = new RootAllocator();
-                VectorSchemaRoot rows = block.readRows(keySchema.columns(), allocator)) {
-            List<@Nullable HashValue128> keys = hashKeys(
-                    hasher,
-                    rows.getFieldVectors().stream().map(ArrowArray::ofVector).toList());
-            BitSet matches = new BitSet();
-            for (int row = 0; row < block.getRowCount(); row++) {
-                HashValue128 hash = keys.get(row);
-                if (hash != null && hashes.contains(hash)) {
-                    matches.set(row);
-                }
+    /**
+     * Passes the key and the index of each row that has one of the keys to {@code consumer}, in order. {@code arrays} are the columns of {@link
+     * #getSelectingSchema}. Thread-safe.
+     */
+    void matchRows(List<ArrowArray> arrays, ObjIntConsumer<HashValue128> consumer) {
+        List<ArrowArray> keyArrays = arrays.subList(0, storedNames.size());
+        int[] rows = filter
+                .selectRows(selectPlainArrays(keyArrays), arrays.get(0).length())
+                .stream()
+                .toArray();
+        List<@Nullable HashValue128> keys = hashKeys(hasher, keyArrays, IntStream.of(rows));
+        for (int index = 0; index < rows.length; index++) {
+            HashValue128 hash = keys.get(index);
+            if (hash != null && hashes.contains(hash)) {
+                consumer.accept(hash, rows[index]);
             }
-            return matches;
         }
     }
 
-    boolean hasAllColumns(TableSchema tableSchema) {
-        return rowSchema.columns().containsAll(tableSchema.columns());
+    List<Column> listOmittedColumns(TableSchema tableSchema) {
+        return tableSchema.columns().stream()
+                .filter(column -> rowSchema.findColumn(column.name()).isEmpty())
+                .toList();
     }
 
-    /** Throws {@link TableException} if replacing the {@code matches} among {@code rows} would lose a value. */
-    void checkOmittedColumns(VectorSchemaRoot rows, BitSet matches) {
-        for (FieldVector vector : rows.getFieldVectors()) {
-            if (rows.getFieldVectors().size() > rowSchema.columns().size()
-                    && rowSchema.findColumn(vector.getName()).isEmpty()
-                    && !matches.stream().allMatch(vector::isNull)) {
-                throw new TableException(
-                        "The upsert lacks column '%s', in which a row that it replaces has a value; an upsert replaces whole rows"
-                                .formatted(vector.getName()));
-            }
-        }
+    /** Omits the key columns in which equal values can have different bytes. */
+    private List<ArrowArray> selectPlainArrays(List<ArrowArray> arrays) {
+        return IntStream.range(0, arrays.size())
+                .filter(index -> !NORMALIZED_KINDS.contains(
+                        keySchema.columns().get(index).type().getKind()))
+                .mapToObj(arrays::get)
+                .toList();
     }
 
     private void addSortKeys(ArrowArray array) {
@@ -185,14 +213,12 @@ final class UpsertKeys {
     }
 
     /** Has null for a row with a null in its key. A separate loop of lookups then overlaps their cache misses. */
-    private List<@Nullable HashValue128> hashKeys(Hasher128 hasher, List<ArrowArray> arrays) {
+    private List<@Nullable HashValue128> hashKeys(Hasher128 hasher, List<ArrowArray> arrays, IntStream rows) {
         List<IntFunction<byte[]>> readers = Streams.zip(
                         arrays.stream(), keySchema.columns().stream(), UpsertKeys::createKeyReader)
                 .toList();
-        List<@Nullable HashValue128> result = new ArrayList<>(arrays.get(0).length());
-        for (int row = 0; row < arrays.get(0).length(); row++) {
-            result.add(hashKey(hasher, arrays, readers, row));
-        }
+        List<@Nullable HashValue128> result = new ArrayList<>();
+        rows.forEach(row -> result.add(hashKey(hasher, arrays, readers, row)));
         return result;
     }
 
@@ -220,15 +246,17 @@ final class UpsertKeys {
         return hasher.hashBytesTo128Bits(key);
     }
 
-    private static Column findKeyColumn(TableSchema schema, String name) {
+    private static Column findScalarColumn(String role, TableSchema schema, String name) {
         Column column = schema.findColumn(name)
-                .orElseThrow(() -> new IllegalArgumentException("Key column '%s' is not one of the upsert's columns %s"
+                .orElseThrow(() -> new IllegalArgumentException("%s column '%s' is not one of the upsert's columns %s"
                         .formatted(
+                                role,
                                 name,
                                 schema.columns().stream().map(Column::name).toList())));
         checkArgument(
                 !column.type().isNested() && !column.type().equals(ColumnType.NULL),
-                "Key column '%s' has the type %s; expected a scalar type",
+                "%s column '%s' has the type %s; expected a scalar type",
+                role,
                 name,
                 column.type());
         return column;

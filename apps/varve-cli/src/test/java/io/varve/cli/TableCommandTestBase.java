@@ -2,6 +2,7 @@ package io.varve.cli;
 
 import com.google.common.net.HostAndPort;
 import io.varve.client.VarveClient;
+import io.varve.engine.shard.EngineOptions;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
 import io.varve.storage.ObjectStores;
@@ -37,7 +38,14 @@ abstract class TableCommandTestBase {
                 ObjectStores.open(storeUri),
                 HostAndPort.fromParts("127.0.0.1", 0),
                 null,
-                NodeOptions.builder().shardCount(1).build());
+                NodeOptions.builder()
+                        .shardCount(1)
+                        .engineOptions(getEngineOptions())
+                        .build());
+    }
+
+    EngineOptions getEngineOptions() {
+        return EngineOptions.DEFAULT;
     }
 
     /** Lets a subclass fill the store before the node starts. */

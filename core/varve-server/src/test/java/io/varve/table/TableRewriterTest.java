@@ -100,8 +100,9 @@ class TableRewriterTest extends TransactionTestBase {
                         request.hasReadBlock() && request.getReadBlock().getBlockId() <= largeBlockCount)
                 .size()
                 .isEqualTo(largeBlockCount);
-        List<Row> expected = new ArrayList<>(upserted);
+        List<Row> expected = new ArrayList<>();
         listRows(0, rowCount + 5, 0).stream().filter(isSelected.negate()).forEach(expected::add);
+        expected.addAll(upserted);
         assertThat(readRows().equals(expected))
                 .as("the other rows remain, in order")
                 .isTrue();

@@ -84,7 +84,8 @@ class TableTransactionTest extends TransactionTestBase {
 
         RewriteResult result = upsertRows(observedDatabase, List.of(new Row(3, 2), new Row(23, 2)));
 
-        assertThat(result.removedBlockCount()).isEqualTo(2);
+        assertThat(result.deletedRowCount()).isEqualTo(2);
+        assertThat(result.removedBlockCount()).isZero();
         assertThat(observedRequests.stream()
                         .filter(Request::hasCommit)
                         .map(Request::getCommit)
@@ -150,7 +151,8 @@ class TableTransactionTest extends TransactionTestBase {
                         .toList());
 
         assertThat(result.deletedRowCount()).isEqualTo(500_001);
-        assertThat(result.removedBlockCount()).isEqualTo(4);
+        // The last block keeps its one replaced row, marked.
+        assertThat(result.removedBlockCount()).isEqualTo(3);
         assertThat(readRows().stream()
                         .sorted(Comparator.comparingLong(Row::id))
                         .mapToLong(Row::value)

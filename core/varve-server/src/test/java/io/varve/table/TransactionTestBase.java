@@ -52,6 +52,8 @@ abstract class TransactionTestBase {
     Database database;
     Database observedDatabase;
 
+    private CompletableFuture<Void> runningAction = CompletableFuture.allOf();
+
     @AutoClose
     private NodeServer node;
 
@@ -74,12 +76,19 @@ abstract class TransactionTestBase {
         client = VarveClient.connect(node.getAddress());
         observedClient = VarveClient.connect(request -> {
             observedRequests.add(request);
-            Runnable action = request.hasCommit() ? beforeCommits.poll() : null;
-            return (action == null
-                            ? CompletableFuture.allOf()
-                            : CompletableFuture.runAsync(action, task -> new Thread(task).start()))
+            return (request.hasCommit() ? startNextAction() : CompletableFuture.allOf())
                     .thenCompose(unused -> sendRequest(request));
         });
+    }
+
+    /** A slow action makes the client re-send its commit. That copy must neither overtake the action nor start the next one. */
+    private synchronized CompletableFuture<Void> startNextAction() {
+        Runnable action = runningAction.isDone() ? beforeCommits.poll() : null;
+        if (action != null) {
+            runningAction = CompletableFuture.runAsync(action, task -> new Thread(task).start());
+            return runningAction;
+        }
+        return runningAction.isDone() ? CompletableFuture.allOf() : runningAction;
     }
 
     String getAddress() {

@@ -22,6 +22,7 @@ public final class ImportOptions {
     private int skippedLineCount;
     private Charset encoding = UTF_8;
     private List<String> upsertKey = List.of();
+    private @Nullable String orderColumn;
     private @Nullable String replaceCondition;
 
     /** Overrides the format that each file's extension names. */
@@ -96,6 +97,12 @@ public final class ImportOptions {
         return this;
     }
 
+    /** With {@link #upsertKey}: skips each row for whose key the table or the files have a row with a greater value in this column. */
+    public ImportOptions orderColumn(@Nullable String value) {
+        orderColumn = value;
+        return this;
+    }
+
     /** Also deletes the rows for which this SQL condition is true. */
     public ImportOptions replaceWhere(@Nullable String value) {
         replaceCondition = value;
@@ -104,6 +111,10 @@ public final class ImportOptions {
 
     public List<String> getUpsertKey() {
         return upsertKey;
+    }
+
+    public @Nullable String getOrderColumn() {
+        return orderColumn;
     }
 
     public @Nullable String getReplaceCondition() {

@@ -2,11 +2,13 @@ package io.varve.cli.history;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.varve.cli.command.ReadCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.Erasure;
 import io.varve.client.RetainedVersions;
+import io.varve.client.UnavailableException;
 import io.varve.client.VarveClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +25,8 @@ import picocli.CommandLine.Parameters;
         description =
                 "Shows whether the expired and dropped versions of a database are erased from the object store, or waits until they are. It also names the versions and tags that remain.")
 public final class ErasureCommand extends ReadCommand {
+    private static final Duration BLOCKAGE_CHECK_INTERVAL = Duration.ofSeconds(2);
+
     @Parameters(paramLabel = "DB", description = "The database. It may have been dropped.")
     private String databaseName = "";
 
@@ -38,19 +42,13 @@ public final class ErasureCommand extends ReadCommand {
         Erasure erasure = client.getDatabase(databaseName).getErasure();
         Optional<RetainedVersions> retained = erasure.getRetainedVersions();
         if (waitTimeout != null) {
-            try {
-                checkState(
-                        erasure.awaitCompletion(waitTimeout),
-                        "The erasure of database '%s' is incomplete after %s s, and continues in the background",
-                        databaseName,
-                        waitTimeout.toSeconds());
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new IOException("Interrupted; the erasure continues in the background", e);
-            }
+            awaitErasure(erasure, waitTimeout);
         }
+        boolean isComplete = waitTimeout != null || erasure.isComplete();
+        List<String> blockingTables = isComplete ? List.of() : erasure.listBlockingTables();
         printResult(new Fields()
-                .add("complete", waitTimeout != null || erasure.isComplete())
+                .add("complete", isComplete)
+                .add("blocking_tables", blockingTables)
                 .add(
                         "retained_versions",
                         retained.map(ErasureCommand::formatVersions).orElse(List.of()))
@@ -58,11 +56,54 @@ public final class ErasureCommand extends ReadCommand {
                         "retained_tags",
                         retained.map(RetainedVersions::tags).orElse(List.of()),
                         tag -> new Fields().add("name", tag.name()).add("version", tag.version())));
+        if (!blockingTables.isEmpty()) {
+            getInvocation().printMessage("warning: " + describeBlockage(blockingTables));
+        }
         retained.filter(RetainedVersions::hasEarlierVersion)
                 .ifPresent(versions -> getInvocation()
                         .printMessage(
                                 "warning: versions before the latest, %d, are retained and not erased, so rows that were deleted since are still readable. Delete their tags and run 'varve expire' to erase them"
                                         .formatted(versions.latestVersion())));
+    }
+
+    /** Fails at once if a table blocks the erasure, because only a further expiry can end that. */
+    private void awaitErasure(Erasure erasure, Duration timeout) throws IOException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try {
+            while (true) {
+                Duration remaining = timeout.minus(stopwatch.elapsed());
+                boolean isLastCheck = remaining.compareTo(BLOCKAGE_CHECK_INTERVAL) <= 0;
+                try {
+                    if (erasure.awaitCompletion(isLastCheck ? remaining : BLOCKAGE_CHECK_INTERVAL)) {
+                        return;
+                    }
+                    List<String> tables = erasure.listBlockingTables();
+                    checkState(
+                            tables.isEmpty(),
+                            "The erasure of database '%s' cannot complete: %s",
+                            databaseName,
+                            describeBlockage(tables));
+                } catch (UnavailableException e) {
+                    // The erasure continues after an outage.
+                    if (isLastCheck || stopwatch.elapsed().compareTo(timeout) >= 0) {
+                        throw e;
+                    }
+                }
+                checkState(
+                        !isLastCheck,
+                        "The erasure of database '%s' is incomplete after %s s, and continues in the background",
+                        databaseName,
+                        timeout.toSeconds());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("Interrupted; the erasure continues in the background", e);
+        }
+    }
+
+    private static String describeBlockage(List<String> tables) {
+        return "retained blocks of the tables %s hold rows that upserts replaced, and that only expired versions show. Run 'varve expire --keep-versions 1', which first rewrites those blocks. Tags and open transactions can still retain them"
+                .formatted(tables);
     }
 
     /** Returns single versions, and then a range such as {@code 7-9}. */

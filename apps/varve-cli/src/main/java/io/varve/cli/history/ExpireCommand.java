@@ -9,9 +9,17 @@ import io.varve.cli.output.Fields;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Job;
+import io.varve.client.RejectedException;
+import io.varve.client.UnavailableException;
+import io.varve.client.VarveException;
+import io.varve.client.VersionInfo;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.table.MarkedRows;
+import io.varve.table.TableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "expire",
         description =
-                "Removes old versions permanently and frees their blocks. The latest version, tagged versions and those that open transactions can read remain.")
+                "Removes old versions permanently and frees their blocks. The latest version, tagged versions and those that open transactions can read remain. It first rewrites the blocks that hold rows which upserts replaced, in a new version.")
 public final class ExpireCommand extends MutationCommand {
     @Parameters(paramLabel = "DB", description = "The database.")
     private String databaseName = "";
@@ -49,6 +57,9 @@ public final class ExpireCommand extends MutationCommand {
     @Mixin
     private ConfirmationOptions confirmation = new ConfirmationOptions();
 
+    /** The handle of a job can apply only that job's mutation. */
+    private @Nullable Database plainDatabase;
+
     @Override
     protected String getDatabaseName() {
         return databaseName;
@@ -57,6 +68,12 @@ public final class ExpireCommand extends MutationCommand {
     @Override
     protected boolean isDryRun() {
         return confirmation.isDryRun();
+    }
+
+    @Override
+    protected Fields runJobs(Database database) throws IOException {
+        plainDatabase = database;
+        return super.runJobs(database);
     }
 
     @Override
@@ -69,7 +86,10 @@ public final class ExpireCommand extends MutationCommand {
                 "Exactly one of --before-version, --keep-versions and --older-than is required");
         confirmation.requireConfirmation();
         Database database = job.getDatabase();
-        ExpiryRule rule = observedVersion == null ? createRule() : createRule().withObservedVersion(observedVersion);
+        ExpiryRule baseRule = createRule();
+        Long countedVersion =
+                isDryRun() || job.beginRun().isPresent() ? observedVersion : applyMarks(requireNonNull(plainDatabase));
+        ExpiryRule rule = countedVersion == null ? baseRule : baseRule.withObservedVersion(countedVersion);
         return confirmation.runConfirmed(
                 job,
                 () -> database.estimateExpiry(rule),
@@ -78,6 +98,40 @@ public final class ExpireCommand extends MutationCommand {
                                 "horizon",
                                 database.expireVersions(
                                         confirmed.map(rule::limitTo).orElse(rule))));
+    }
+
+    /**
+     * Removes marked rows from their blocks, and returns the version from which the expiry counts. A failure does not stop the expiry, which
+     * may be what frees the quota for that rewrite.
+     */
+    private @Nullable Long applyMarks(Database database) {
+        try {
+            OptionalLong version = MarkedRows.removeAllRows(database, "Remove marked rows before an expiry");
+            if (version.isPresent()
+                    && (observedVersion == null || hasSameRows(database, observedVersion, version.getAsLong()))) {
+                return version.getAsLong();
+            }
+        } catch (UnavailableException e) {
+            throw e;
+        } catch (VarveException | TableException e) {
+            if (!(e instanceof RejectedException refusal && refusal.getCode() == FailureCode.DATABASE_NOT_FOUND)) {
+                getInvocation()
+                        .printMessage(
+                                "warning: rows that upserts replaced may remain in their blocks, and then block the erasure until the next expiry: "
+                                        + e.getMessage());
+            }
+        }
+        return observedVersion;
+    }
+
+    /** Returns whether only compactions lie between the two versions, so that a caller who saw the first has seen the second. */
+    private static boolean hasSameRows(Database database, long firstVersion, long lastVersion) {
+        return firstVersion < lastVersion
+                && database.listHistory(firstVersion + 1, lastVersion).stream()
+                                .takeWhile(version -> !version.changes().isEmpty()
+                                        && version.changes().stream().allMatch(VersionInfo.Change::rowsUnchanged))
+                                .count()
+                        == lastVersion - firstVersion;
     }
 
     private ExpiryRule createRule() {

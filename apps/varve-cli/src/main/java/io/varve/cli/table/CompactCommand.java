@@ -11,6 +11,7 @@ import io.varve.client.TableInfo;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.table.DroppedColumns;
+import io.varve.table.MarkedRows;
 import io.varve.table.RewriteResult;
 import io.varve.table.Table;
 import io.varve.table.TableException;
@@ -52,6 +53,12 @@ public final class CompactCommand extends CommitCommandBase {
     private boolean removesDroppedColumns;
 
     @Option(
+            names = "--marked-rows",
+            description =
+                    "Rewrites every block that still has a row which an upsert replaced, instead of the small blocks.")
+    private boolean removesMarkedRows;
+
+    @Option(
             names = "--order-by",
             split = ",",
             paramLabel = "COLUMN",
@@ -88,6 +95,9 @@ public final class CompactCommand extends CommitCommandBase {
         if (!orderColumns.isEmpty()) {
             return new Table(database, tables.get(0)).sortRows(orderColumns, options);
         }
+        if (removesMarkedRows) {
+            return MarkedRows.removeRows(database, jobTables, options);
+        }
         return removesDroppedColumns
                 ? DroppedColumns.removeValues(database, jobTables.get(0), options)
                 : Table.compactTables(
@@ -101,14 +111,17 @@ public final class CompactCommand extends CommitCommandBase {
     protected Fields runJobs(Database database) throws IOException {
         checkArgument(interval.toMillis() > 0, "--interval is %s ms; expected at least 1 ms", interval.toMillis());
         checkArgument(
-                orderColumns.isEmpty() || (tables.size() == 1 && !isContinuous && !removesDroppedColumns),
-                "--order-by takes exactly one TABLE, and neither --continuous nor --dropped-columns");
+                orderColumns.isEmpty() || (tables.size() == 1 && !isContinuous && !removesValues()),
+                "--order-by takes exactly one TABLE, and none of --continuous, --dropped-columns and --marked-rows");
+        checkArgument(
+                !(removesDroppedColumns && removesMarkedRows),
+                "--dropped-columns and --marked-rows exclude each other");
         Job job = newJob(database);
         if (job.isRepeatable() || !orderColumns.isEmpty()) {
             checkArgument(
-                    !isContinuous && !removesDroppedColumns,
+                    !isContinuous && !removesValues(),
                     "%s can make many versions, so it takes no --idempotency-key or --request-id",
-                    isContinuous ? "--continuous" : "--dropped-columns");
+                    isContinuous ? "--continuous" : removesMarkedRows ? "--marked-rows" : "--dropped-columns");
             return runJob(job);
         }
         getInvocation().enableInterrupts();
@@ -125,6 +138,10 @@ public final class CompactCommand extends CommitCommandBase {
         }
         boolean unused = Thread.interrupted();
         return TableMutationCommand.describeRewrite(total).add("replayed", false);
+    }
+
+    private boolean removesValues() {
+        return removesDroppedColumns || removesMarkedRows;
     }
 
     private void runNextPass(Database database) throws IOException {
@@ -171,7 +188,7 @@ public final class CompactCommand extends CommitCommandBase {
                 compactTable(database, name);
             } catch (TableException e) {
                 // An invalid table fails only the commands that name it, or that promise to remove its values.
-                if (!tables.isEmpty() || removesDroppedColumns) {
+                if (!tables.isEmpty() || removesValues()) {
                     throw e;
                 }
                 reportSkippedTable(name, e);
@@ -182,7 +199,7 @@ public final class CompactCommand extends CommitCommandBase {
     private void compactTable(Database database, String name) throws IOException {
         jobTables = List.of(name);
         RewriteResult result;
-        int remainingSortPassCount = !removesDroppedColumns
+        int remainingSortPassCount = !removesValues()
                         && database.readLatestVersion(snapshot ->
                                 !TableSnapshot.open(snapshot, name).getSortKey().isEmpty())
                 ? MAX_SORT_PASS_COUNT
@@ -199,6 +216,7 @@ public final class CompactCommand extends CommitCommandBase {
             }
         } while ((result.removedBlockCount() > Table.MAX_MERGED_BLOCKS / 2
                         && (removesDroppedColumns || result.addedBlockCount() < result.removedBlockCount()))
+                || (removesMarkedRows && result.removedBlockCount() == MarkedRows.MAX_REWRITTEN_BLOCKS)
                 || (result.addedBlockCount() > 1 && --remainingSortPassCount > 0));
     }
 

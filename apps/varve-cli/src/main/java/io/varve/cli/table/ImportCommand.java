@@ -53,6 +53,13 @@ public final class ImportCommand extends TableMutationCommand {
     private List<String> upsertKey = new ArrayList<>();
 
     @Option(
+            names = "--order-column",
+            paramLabel = "COLUMN",
+            description =
+                    "With --upsert-key: a row is replaced only by one with a greater or equal value in this column. Older rows are skipped.")
+    private @Nullable String orderColumn;
+
+    @Option(
             names = "--replace-where",
             paramLabel = "PREDICATE",
             description = "Deletes the rows that match this SQL condition, in the same version.")
@@ -101,6 +108,7 @@ public final class ImportCommand extends TableMutationCommand {
                             .upsertKey(upsertKey.stream()
                                     .flatMap(Splitter.on(',')::splitToStream)
                                     .toList())
+                            .orderColumn(orderColumn)
                             .replaceWhere(replaceCondition),
                     offsets.applyTo(createWriteOptions("Import " + names)).withIdempotencyKey(getIdempotencyKey()),
                     (byteCount, totalBytes) -> {
@@ -117,6 +125,9 @@ public final class ImportCommand extends TableMutationCommand {
         Fields result = describeCommit(imported.commit()).add("row_count", imported.rowCount());
         if (!upsertKey.isEmpty() || replaceCondition != null) {
             result.add("replaced_row_count", imported.replacedRowCount());
+        }
+        if (orderColumn != null) {
+            result.add("skipped_row_count", imported.skippedRowCount());
         }
         if (imported.blankRowCount() > 0) {
             result.add("skipped_blank_rows", imported.blankRowCount());

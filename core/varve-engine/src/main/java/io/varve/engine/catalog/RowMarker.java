@@ -15,8 +15,6 @@ import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.RowMarks;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TableDelta;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Decides the marks of one commit, and the removals of blocks that may have marks (R60).
@@ -78,11 +76,11 @@ final class RowMarker {
         for (RowMarks marks : change.getMarksList()) {
             long blockId = getBlockId(marks, delta);
             byte[] blockKey = Keys.append(tableKey, blockId);
-            List<Integer> rows = marks.getRowsList();
+            DeletionVector previous = DeletionVector.getDefaultInstance();
             if (marks.hasBlockId()) {
                 LocatedBlock block = Blocks.getLiveBlock(view, change.getTable(), blockKey, firstBlockId, lineage);
                 checkRange(change, marks, block.getBlock().getMetadata());
-                rows = mergeRows(change, marks, DeletionVectors.findVector(view, blockKey, lineage));
+                previous = DeletionVectors.findVector(view, blockKey, lineage);
                 delta.addMarkedBlockIds(blockId).setMarkedRowCount(delta.getMarkedRowCount() + marks.getRowsCount());
             } else if (marks.getAddedBlockIndex() >= change.getStagedBlockCount()) {
                 int index = marks.getAddedBlockIndex() - change.getStagedBlockCount();
@@ -91,7 +89,7 @@ final class RowMarker {
                 LocatedBlock staged = requireNonNull(Blocks.findBlock(view, blockKey));
                 checkRange(change, marks, staged.getBlock().getMetadata());
             }
-            putVector(change, blockKey, rows);
+            putVector(change, blockKey, mergeRows(change, marks, previous));
         }
     }
 
@@ -110,37 +108,43 @@ final class RowMarker {
         }
     }
 
-    private List<Integer> mergeRows(TableChange change, RowMarks marks, DeletionVector previous) {
-        List<Integer> rows = Stream.concat(previous.getRowsList().stream(), marks.getRowsList().stream())
-                .sorted()
-                .distinct()
-                .toList();
-        if (rows.size() < previous.getRowsCount() + marks.getRowsCount()) {
-            throw newConflict("a row that the commit marks in block %d of table '%s' is already marked"
-                    .formatted(marks.getBlockId(), change.getTable()));
+    private DeletionVector mergeRows(TableChange change, RowMarks marks, DeletionVector previous) {
+        DeletionVector.Builder merged = DeletionVector.newBuilder().setVersion(lineage.getVersion() + 1);
+        int previousIndex = 0;
+        for (int index = 0; index < marks.getRowsCount(); index++) {
+            int row = marks.getRows(index);
+            for (; previousIndex < previous.getRowsCount() && previous.getRows(previousIndex) <= row; previousIndex++) {
+                if (previous.getRows(previousIndex) == row) {
+                    throw newConflict("row %d of block %d of table '%s' is already marked"
+                            .formatted(row, marks.getBlockId(), change.getTable()));
+                }
+                merged.addRows(previous.getRows(previousIndex));
+            }
+            merged.addRows(row);
         }
-        return rows;
+        for (; previousIndex < previous.getRowsCount(); previousIndex++) {
+            merged.addRows(previous.getRows(previousIndex));
+        }
+        return merged.build();
     }
 
     /** Exceeding a limit is a conflict, because the client's next attempt sees the larger vectors, and rewrites blocks instead. */
-    private void putVector(TableChange change, byte[] blockKey, List<Integer> rows) {
-        writtenRowCount += rows.size();
-        if (rows.size() > Limits.MAX_MARKED_ROWS_PER_BLOCK || writtenRowCount > Limits.MAX_MARKED_ROWS_PER_COMMIT) {
+    private void putVector(TableChange change, byte[] blockKey, DeletionVector vector) {
+        writtenRowCount += vector.getRowsCount();
+        if (vector.getRowsCount() > Limits.MAX_MARKED_ROWS_PER_BLOCK
+                || writtenRowCount > Limits.MAX_MARKED_ROWS_PER_COMMIT) {
             throw newConflict(
                     "block %d of table '%s' would have %d marked rows, and the commit's blocks at least %d; the limits are %d and %d"
                             .formatted(
                                     Blocks.decodeBlockId(blockKey),
                                     change.getTable(),
-                                    rows.size(),
+                                    vector.getRowsCount(),
                                     writtenRowCount,
                                     Limits.MAX_MARKED_ROWS_PER_BLOCK,
                                     Limits.MAX_MARKED_ROWS_PER_COMMIT));
         }
-        long version = lineage.getVersion() + 1;
         DeletionVectors.VECTORS.put(
-                decision.getBatch(),
-                VersionedEntries.encodeKey(blockKey, version),
-                DeletionVector.newBuilder().setVersion(version).addAllRows(rows).build());
+                decision.getBatch(), VersionedEntries.encodeKey(blockKey, vector.getVersion()), vector);
     }
 
     private FailureException newConflict(String detail) {

@@ -57,7 +57,8 @@ public final class Versions {
                 yield SnapshotDescriptor.newBuilder()
                         .setVersion(head.getVersion())
                         .setCommitTimeMs(head.getCommitTimeMs())
-                        .setRestoreVersion(head.getRestoreVersion());
+                        .setRestoreVersion(head.getRestoreVersion())
+                        .setHasDeletionVectors(head.getHasDeletionVectors());
             }
         };
         return Response.newBuilder().setSnapshot(snapshot).build();

@@ -13,6 +13,7 @@ import io.varve.storage.ByteRange;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
+import io.varve.table.MarkedRows;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +89,7 @@ final class StoreChecks {
         // The base version of an abandoned transaction would not expire before its lease.
         database.listTransactions().toList().forEach(transaction -> database.abortTransaction(transaction.id()));
         database.newCommit().createTableIfAbsent(RawActions.TABLE).commit();
+        MarkedRows.removeAllRows(database, "");
         database.expireVersions(ExpiryRule.keepVersions(1));
         if (!isClusterBackup()) {
             client.forceDropDatabase("copy");

@@ -1,0 +1,68 @@
+package io.varve.table;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+
+/**
+ * A Bloom filter of an upsert's keys, with one probe. An upsert of 1,000 random keys tests every key of its table, and this excludes almost all
+ * of them without an allocation. With far more keys than {@link #BIT_COUNT} it excludes none. Concurrent lookups are safe.
+ */
+final class KeyFilter {
+    /** 128 KiB stay in a core's cache. */
+    private static final int BIT_COUNT = 1 << 20;
+
+    private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+    private final BitSet bits = new BitSet(BIT_COUNT);
+
+    /** Each of {@code arrays} is a key column in which equal values have equal bytes. */
+    void addKeys(List<ArrowArray> arrays, int rowCount) {
+        for (int hash : hashRows(arrays, rowCount)) {
+            bits.set(hash & (BIT_COUNT - 1));
+        }
+    }
+
+    /** Returns the indexes of the rows that may have one of the keys. */
+    BitSet selectRows(List<ArrowArray> arrays, int rowCount) {
+        int[] hashes = hashRows(arrays, rowCount);
+        BitSet rows = new BitSet();
+        for (int row = 0; row < rowCount; row++) {
+            if (bits.get(hashes[row] & (BIT_COUNT - 1))) {
+                rows.set(row);
+            }
+        }
+        return rows;
+    }
+
+    private static int[] hashRows(List<ArrowArray> arrays, int rowCount) {
+        int[] hashes = new int[rowCount];
+        for (ArrowArray array : arrays) {
+            if (rowCount > 0 && !(array.getType() instanceof ArrowType.Bool)) {
+                addColumn(hashes, array);
+            }
+        }
+        return hashes;
+    }
+
+    private static void addColumn(int[] hashes, ArrowArray array) {
+        ByteBuffer buffer = array.getValues();
+        byte[] values = new byte[buffer.limit()];
+        buffer.get(0, values);
+        if (array.isVariableWidth()) {
+            int[] offsets = array.copyOffsets();
+            for (int row = 0; row < hashes.length; row++) {
+                hashes[row] =
+                        31 * hashes[row] + HASHER.hashBytesToInt(values, offsets[row], offsets[row + 1] - offsets[row]);
+            }
+        } else {
+            int width = ArrowTypes.getBitWidth(array.getType()) / Byte.SIZE;
+            for (int row = 0; row < hashes.length; row++) {
+                hashes[row] = 31 * hashes[row] + HASHER.hashBytesToInt(values, row * width, width);
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.varve.table;
+
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import io.varve.client.BlockInfo;
+import io.varve.client.Database;
+import io.varve.client.Snapshot;
+import io.varve.client.TableInfo;
+import io.varve.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Removes the rows that upserts have replaced from their blocks, so that an expiry can erase them. An upsert only <em>marks</em> such a row,
+ * and no read returns it. {@code varve expire} first calls {@link #removeAllRows}, and a program that needs an erasure must do the same.
+ */
+public final class MarkedRows {
+    /** The copy of each block may inherit marks from concurrent upserts. */
+    public static final int MAX_REWRITTEN_BLOCKS = Limits.MAX_MARKED_BLOCKS_PER_COMMIT;
+
+    /** A compaction rewrites a full block once this fraction of its rows is marked. */
+    private static final int COMPACTED_SHARE_DIVISOR = 8;
+
+    /** The tables with marked rows in one version, and the number of their blocks that have any. */
+    private record Survey(OptionalLong version, List<String> tables, long blockCount) {}
+
+    private MarkedRows() {}
+
+    /**
+     * Rewrites up to {@link #MAX_REWRITTEN_BLOCKS} blocks of {@code tables} that have marked rows, in one new version. If the result has
+     * fewer removed blocks than that, only rows that were marked during the call remain.
+     */
+    public static RewriteResult removeRows(Database database, List<String> tables, WriteOptions options) {
+        try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
+            transaction.removeMarkedRows(tables);
+            return transaction.commit(options);
+        }
+    }
+
+    /**
+     * Applies the marks of all typed tables, in one new version if they are in at most {@link #MAX_REWRITTEN_BLOCKS} blocks. It
+     * repeats that for the marks of concurrent upserts while each pass halves their blocks.
+     *
+     * @return the version from which an {@linkplain io.varve.client.ExpiryRule#withObservedVersion expiry should count}, or empty if the database has never had a mark
+     */
+    public static OptionalLong removeAllRows(Database database, String message) {
+        OptionalLong version = OptionalLong.empty();
+        for (long maxBlockCount = Long.MAX_VALUE; ; ) {
+            Survey survey = database.readLatestVersion(MarkedRows::surveyTables);
+            if (survey.blockCount == 0 || survey.blockCount > maxBlockCount) {
+                return survey.blockCount == 0 ? survey.version : version;
+            }
+            RewriteResult result = removeRows(database, survey.tables, WriteOptions.DEFAULT.withMessage(message));
+            version = OptionalLong.of(result.version());
+            maxBlockCount = survey.blockCount - Math.max(1, result.removedBlockCount() / 2);
+        }
+    }
+
+    private static Survey surveyTables(Snapshot snapshot) {
+        if (!snapshot.mayHaveMarkedRows()) {
+            return new Survey(OptionalLong.empty(), List.of(), 0);
+        }
+        List<String> tables = new ArrayList<>();
+        long blockCount = 0;
+        for (TableInfo table : snapshot.listTables()) {
+            long markedCount = StoredSchema.isTypedTable(ByteString.copyFrom(table.getMetadata()))
+                    ? snapshot.listBlocks(table.getName()).stream()
+                            .filter(block -> block.getMarkedRowCount() > 0)
+                            .count()
+                    : 0;
+            if (markedCount > 0) {
+                tables.add(table.getName());
+                blockCount += markedCount;
+            }
+        }
+        return new Survey(OptionalLong.of(snapshot.getVersion()), tables, blockCount);
+    }
+
+    static List<BlockInfo> selectBlocks(TableSnapshot base, int maxCount) {
+        return Streams.stream(base.listBlocks(List.of()))
+                .filter(block -> block.getMarkedRowCount() > 0)
+                .limit(maxCount)
+                .toList();
+    }
+
+    /** Returns whether a compaction should rewrite {@code block} for its marks alone, before an upsert has to. */
+    static boolean isHeavilyMarked(String table, BlockInfo block) {
+        int markedCount = block.getMarkedRowCount();
+        return markedCount > 0
+                && (markedCount >= MarkBudget.MAX_BLOCK_ROW_COUNT / 4
+                        || COMPACTED_SHARE_DIVISOR * markedCount
+                                >= markedCount
+                                        + BlockStatistics.ofBlock(table, block).rowCount());
+    }
+}
