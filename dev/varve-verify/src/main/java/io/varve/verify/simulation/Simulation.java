@@ -22,10 +22,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ public final class Simulation {
     private static final Duration HEALED_DURATION = Duration.ofSeconds(1);
     private static final Duration AUDIT_DELAY = Duration.ofSeconds(8);
     private static final int ZONAL_SEED_INTERVAL = 4;
+    private static final int MARK_SEED_INTERVAL = 3;
     private static final double ROLLBACK_SHARE = 0.3;
     private static final int CONVERGENCE_SECONDS = 120;
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(15);
@@ -52,9 +55,15 @@ public final class Simulation {
     private final History history = new History();
     private final Recorder recorder;
     private final List<Worker> workers = new ArrayList<>();
+    private final Optional<MarkWorkload> marks;
     private int workloadCount;
 
-    private record Worker(SimulatedProcess process, VarveClient client, String recorderName, Workload workload) {}
+    private record Worker(
+            SimulatedProcess process,
+            VarveClient client,
+            String recorderName,
+            Workload workload,
+            Optional<MarkWorkload.Session> markSession) {}
 
     private Simulation(long seed, @Nullable Consumer<String> tracePrinter) {
         environment = new VirtualEnvironment(seed);
@@ -66,6 +75,9 @@ public final class Simulation {
             cluster.addZones(() -> sampler.chooseValue(LatencyProfile.EXPRESS, LatencyProfile.S3));
         }
         trace = cluster.getTrace();
+        marks = Math.floorMod(seed, MARK_SEED_INTERVAL) == MARK_SEED_INTERVAL - 1
+                ? Optional.of(new MarkWorkload(trace, seed))
+                : Optional.empty();
         recorder = new Recorder("harness", environment::nanoTime, history);
     }
 
@@ -84,6 +96,7 @@ public final class Simulation {
                 this::runHealedPhase,
                 () -> cluster.findZones()
                         .ifPresent(zones -> new SuccessiveZoneLosses(cluster, zones, this::commitToEachDatabase).run()),
+                () -> marks.ifPresent(this::checkMarkErasure),
                 this::auditReclamation,
                 this::checkClusterViews,
                 this::checkHistory,
@@ -149,6 +162,16 @@ public final class Simulation {
         environment.runFor(HEALED_DURATION);
         awaitStep("The calls of the healed phase", stopWorkloads());
         commitToEachDatabase();
+    }
+
+    private void checkMarkErasure(MarkWorkload workload) {
+        // Every erasure waits for a zone that does not answer.
+        if (cluster.findZones().filter(SimulatedZones::isDestroyed).isPresent()) {
+            return;
+        }
+        // A new process would lack the clock offset that keeps request ids above the ledger horizon.
+        Worker worker = workers.get(0);
+        awaitStep("The erasure of marked rows", workload.new Session(worker.process(), worker.client()).checkErasure());
     }
 
     private void commitToEachDatabase() {
@@ -258,12 +281,20 @@ public final class Simulation {
                 workerRecorder,
                 sampler.random().nextLong());
         workload.start();
-        return new Worker(process, client, workerRecorder.getProcess(), workload);
+        return new Worker(
+                process,
+                client,
+                workerRecorder.getProcess(),
+                workload,
+                marks.map(shared -> shared.new Session(process, client).start()));
     }
 
     private CompletableFuture<?> stopWorkloads() {
-        return Futures.collectResults(
-                workers.stream().map(worker -> worker.workload().stop()).toList());
+        return Futures.collectResults(workers.stream()
+                .flatMap(worker -> Stream.concat(
+                        Stream.of(worker.workload().stop()),
+                        worker.markSession().map(MarkWorkload.Session::stop).stream()))
+                .toList());
     }
 
     private void awaitStep(String description, CompletableFuture<?> step) {

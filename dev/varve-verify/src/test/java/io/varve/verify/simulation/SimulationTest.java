@@ -54,6 +54,12 @@ final class SimulationTest {
                 "engine.overflow_flags",
                 "engine.runs_merged_or_trimmed",
                 "engine.takeovers",
+                "marks.upserts",
+                "marks.failed_upserts",
+                "marks.compactions",
+                "marks.inheriting_copies",
+                "marks.restores",
+                "marks.expiries",
                 "failure.ledger_expired",
                 "failure.superseded"));
         Arrays.stream(FaultKind.values())
