@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             IndexWorkload.class,
             SoakWorkload.class,
             QueriesCommand.class,
+            UpsertWorkload.class,
             MergeCommand.class,
             MachineCommand.class,
             MergeMachinesCommand.class
