@@ -20,13 +20,18 @@ final class TailWalker {
     /** Covers the writes that a busy leader has in flight. */
     private static final int BUSY_BATCH_SIZE = 8;
 
+    /** A listing that starts further behind can take several pages, and one from the record's durable slot overtakes it. */
+    private static final int SINGLE_PAGE_SLOT_COUNT = 2 * SlotDirectories.SLOTS_PER_GROUP;
+
     /** A live writer gives a segment its second copy well within this time. */
     private static final long SECOND_COPY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private enum State {
-        /** Reads the record, which shows where to list and probe if the tail is not nearby. */
+        /** Lists the tail and reads the record, because the known slot may be far behind. */
         LOCATING,
-        /** Lists the tail, and probes slots until one is empty. */
+        /** Probes from the end of that listing until a slot is empty. */
+        PROBING_LISTED,
+        /** Lists the tail, and meanwhile probes from the known slot until one is empty. */
         PROBING,
         /** Reads the record, to tell the gap from a trimmed slot. */
         VALIDATING,
@@ -81,9 +86,9 @@ final class TailWalker {
 
         private CompletableFuture<State> runStep(State state) {
             return switch (state) {
-                // An ended stream needs no answer from its zones.
-                case LOCATING -> view.refreshRecord().thenApply(read -> view.hasEnded() ? State.DONE : State.PROBING);
-                case PROBING -> probeSlots().thenApply(this::recordGap);
+                case LOCATING -> locateTail();
+                case PROBING_LISTED -> probeListedSlots().thenApply(this::recordGap);
+                case PROBING -> probeNearbySlots().thenApply(this::recordGap);
                 case VALIDATING -> view.refreshRecord().thenApply(read -> validateGap());
                 case AWAITING_EVIDENCE ->
                     isGapFilled.thenCompose(isFilled -> isFilled
@@ -96,14 +101,26 @@ final class TailWalker {
             };
         }
 
-        private CompletableFuture<Long> probeSlots() {
+        /** An ended stream needs no listing, and so no answer from its zones. */
+        private CompletableFuture<State> locateTail() {
+            long listedSlot = view.getDurableSlot();
             listing = view.listTail(listingStore);
-            return isNearTail ? probeNearbySlots(isBusy ? BUSY_BATCH_SIZE : QUIET_BATCH_SIZE) : probeListedSlots();
+            return view.refreshRecord().thenApply(read -> {
+                if (view.hasEnded()) {
+                    return State.DONE;
+                }
+                if (!listing.isDone() && view.getDurableSlot() > listedSlot + SINGLE_PAGE_SLOT_COUNT) {
+                    listing = listing.applyToEither(view.listTail(listingStore), listed -> listed);
+                }
+                return State.PROBING_LISTED;
+            });
         }
 
         /** A probe reads all keys of its slot (I4), so a reader that lags by more than a batch waits for the listing. */
-        private CompletableFuture<Long> probeNearbySlots(int batchSize) {
-            return view.visitBatch(view.slots::probeSlot, batchSize, this::probeListedSlots);
+        private CompletableFuture<Long> probeNearbySlots() {
+            listing = view.listTail(listingStore);
+            return view.visitBatch(
+                    view.slots::probeSlot, isBusy ? BUSY_BATCH_SIZE : QUIET_BATCH_SIZE, this::probeListedSlots);
         }
 
         private CompletableFuture<Long> probeListedSlots() {
@@ -134,7 +151,7 @@ final class TailWalker {
             if (view.hasEnded()) {
                 return State.DONE;
             }
-            return isNearTail ? State.AWAITING_EVIDENCE : State.PROBING;
+            return isNearTail ? State.AWAITING_EVIDENCE : State.LOCATING;
         }
 
         private State judgeGap(TailListing listed) {

@@ -169,7 +169,7 @@ class FailoverTest {
         leader.execute(fixture.newCommit("a"));
         environment.runFor(Duration.ofMillis(200));
         String key = fixture.listSlotKeys().stream()
-                .filter(candidate -> candidate.endsWith("/1"))
+                .filter(candidate -> candidate.endsWith("/" + (StreamLayout.FIRST_SLOT + 1)))
                 .findAny()
                 .orElseThrow();
         StoredObject object = fixture.store.get(key, ByteRange.all()).join().orElseThrow();
