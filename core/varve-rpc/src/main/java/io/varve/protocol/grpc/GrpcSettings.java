@@ -71,7 +71,6 @@ public final class GrpcSettings {
 
     /** Returns daemon threads that start on first use. */
     public static EventLoopGroup newEventLoopGroup(String name, int threadCount) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+        return new SleepingEventLoopGroup(threadCount, new DefaultThreadFactory(name, true));
     }
 }
