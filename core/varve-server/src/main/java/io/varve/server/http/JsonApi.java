@@ -1,5 +1,9 @@
 package io.varve.server.http;
 
+import io.varve.protocol.ByteStrings;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.UnsafeByteOperations;
@@ -30,7 +34,8 @@ public final class JsonApi {
     /** What one JSON token takes in the trees besides its text, up to the limit on tokens. */
     private static final int TOKEN_BYTES = 200;
 
-    private static final String TOKEN_DELIMITERS = "{}[]:,";
+    private static final int[] TOKEN_COUNTS_BY_BYTE =
+            IntStream.range(0, 256).map(value -> "{}[]:,".indexOf(value) >= 0 ? 1 : 0).toArray();
 
     /** A reply is printed into a buffer that doubles, and copied to two strings and to bytes. */
     private static final int PRINT_COPY_COUNT = 5;
@@ -110,8 +115,10 @@ public final class JsonApi {
     /** Delimiters within strings count too, which can only raise the estimate. Base64 has none. */
     private static long estimateParseBytes(ByteString body) {
         long tokenCount = 1;
-        for (ByteString.ByteIterator bytes = body.iterator(); bytes.hasNext(); ) {
-            tokenCount += TOKEN_DELIMITERS.indexOf(bytes.nextByte()) >= 0 ? 1 : 0;
+        for (ByteBuffer part : ByteStrings.listBuffers(List.of(body))) {
+            for (int index = part.position(); index < part.limit(); index++) {
+                tokenCount += TOKEN_COUNTS_BY_BYTE[Byte.toUnsignedInt(part.get(index))];
+            }
         }
         return PARSE_COPY_COUNT * RequestMemory.estimateArrayBytes(body.size())
                 + Math.min(TOKEN_BYTES * tokenCount, MAX_TREE_BYTES);

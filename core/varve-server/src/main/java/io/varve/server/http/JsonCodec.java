@@ -1,5 +1,12 @@
 package io.varve.server.http;
 
+import com.google.gson.JsonPrimitive;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.Message;
+import java.util.Base64;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
@@ -20,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** Converts between messages and the protobuf JSON mapping. */
 public final class JsonCodec {
     private static final int MAX_ERROR_LENGTH = 300;
+    private static final int MIN_EXTRACTED_LENGTH = 1024;
+
+    /** It is not empty, so the parser still finds a field that is set under both of its names. */
+    private static final JsonPrimitive BYTES_PLACEHOLDER = new JsonPrimitive("AA==");
     // UNCERTAIN and INTERNAL are zero, and must not be omitted.
     private static final JsonFormat.Printer PRINTER = JsonFormat.printer()
             .alwaysPrintFieldsWithNoPresence()
@@ -46,30 +57,51 @@ public final class JsonCodec {
         JsonObject json = body.isEmpty() ? new JsonObject() : StrictJson.parseObject(body);
         Request.Builder request = Request.newBuilder();
         JsonObject fields = operation == null ? json : nestOperation(json, operation);
-        checkBytesFields(fields, Request.getDescriptor());
+        List<Consumer<Message.Builder>> setters = extractBytesFields(fields, Request.getDescriptor());
         try {
             JsonFormat.parser().merge(fields.toString(), request);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException(
                     Ascii.truncate(String.valueOf(e.getMessage()), MAX_ERROR_LENGTH, "..."), e);
         }
+        setters.forEach(setter -> setter.accept(request));
         return request.build();
     }
 
-    /** The parser would decode the text of a number or a boolean as base64. It reports all other type errors. */
-    private static void checkBytesFields(JsonObject object, Descriptor type) {
+    /**
+     * Checks the bytes fields of {@code object}, and replaces the long ones, which the parser would decode twenty times slower than the
+     * JDK. Returns the functions that set them in the parsed message.
+     */
+    private static List<Consumer<Message.Builder>> extractBytesFields(JsonObject object, Descriptor type) {
+        List<Consumer<Message.Builder>> setters = new ArrayList<>();
         for (Map.Entry<String, JsonElement> entry : object.entrySet()) {
             FieldDescriptor field = findField(type, entry.getKey());
             JsonElement value = entry.getValue();
-            if (field != null && field.isRepeated() && value.isJsonArray()) {
-                value.getAsJsonArray().forEach(element -> checkValue(element, field));
-            } else if (field != null) {
-                checkValue(value, field);
+            if (field == null) {
+                continue;
             }
+            if (field.isRepeated() && value.isJsonArray()) {
+                for (int index = 0; index < value.getAsJsonArray().size(); index++) {
+                    int elementIndex = index;
+                    for (Consumer<Message.Builder> setter : checkValue(value.getAsJsonArray().get(index), field)) {
+                        setters.add(message -> setter.accept(message.getRepeatedFieldBuilder(field, elementIndex)));
+                    }
+                }
+                continue;
+            }
+            for (Consumer<Message.Builder> setter : checkValue(value, field)) {
+                setters.add(message -> setter.accept(message.getFieldBuilder(field)));
+            }
+            decodeLongBytes(value, field).ifPresent(bytes -> {
+                entry.setValue(BYTES_PLACEHOLDER);
+                setters.add(message -> message.setField(field, bytes));
+            });
         }
+        return setters;
     }
 
-    private static void checkValue(JsonElement value, FieldDescriptor field) {
+    /** Returns the setters of a message. The parser would decode the text of a number or a boolean as base64. It reports all other type errors. */
+    private static List<Consumer<Message.Builder>> checkValue(JsonElement value, FieldDescriptor field) {
         if (field.getType() == FieldDescriptor.Type.BYTES) {
             checkArgument(
                     value.isJsonNull()
@@ -77,8 +109,23 @@ public final class JsonCodec {
                                     && value.getAsJsonPrimitive().isString()),
                     "Field %s must be a base64 string",
                     field.getFullName());
-        } else if (field.getType() == FieldDescriptor.Type.MESSAGE && !field.isMapField() && value.isJsonObject()) {
-            checkBytesFields(value.getAsJsonObject(), field.getMessageType());
+        }
+        return field.getType() == FieldDescriptor.Type.MESSAGE && !field.isMapField() && value.isJsonObject()
+                ? extractBytesFields(value.getAsJsonObject(), field.getMessageType())
+                : List.of();
+    }
+
+    /** Leaves the URL-safe alphabet and invalid text to the parser. */
+    private static Optional<ByteString> decodeLongBytes(JsonElement value, FieldDescriptor field) {
+        if (field.getType() != FieldDescriptor.Type.BYTES
+                || value.isJsonNull()
+                || value.getAsString().length() < MIN_EXTRACTED_LENGTH) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(UnsafeByteOperations.unsafeWrap(Base64.getDecoder().decode(value.getAsString())));
+        } catch (IllegalArgumentException e) {
+            return Optional.empty();
         }
     }
 
