@@ -1,6 +1,8 @@
 package io.varve.storage;
 
+import io.varve.storage.internal.Checksums;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
@@ -14,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectBody {
     private final List<ByteBuffer> parts;
+
+    /** The bodies that this one concatenates, if any. */
+    private final List<ObjectBody> sources;
+
     private final @Nullable Runnable releaseListener;
     private final int size;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -22,20 +28,43 @@ public final class ObjectBody {
     private volatile @Nullable Integer checksum;
     private volatile @Nullable ByteBuffer heapCopy;
 
-    private ObjectBody(List<ByteBuffer> parts, @Nullable Runnable releaseListener) {
-        this.parts = parts.stream().map(ByteBuffer::slice).toList();
+    /** It takes over {@code parts}, which start at position zero. */
+    private ObjectBody(List<ByteBuffer> parts, List<ObjectBody> sources, @Nullable Runnable releaseListener) {
+        this.parts = parts;
+        this.sources = sources;
         this.releaseListener = releaseListener;
-        this.size = this.parts.stream().mapToInt(ByteBuffer::remaining).reduce(0, Math::addExact);
+        int byteCount = 0;
+        for (ByteBuffer part : parts) {
+            byteCount = Math.addExact(byteCount, part.remaining());
+        }
+        this.size = byteCount;
     }
 
     /** Returns a body of the remaining content of {@code bytes}, which must never change. */
     public static ObjectBody of(ByteBuffer bytes) {
-        return new ObjectBody(List.of(bytes), null);
+        return new ObjectBody(List.of(bytes.slice()), List.of(), null);
     }
 
     /** Returns a body of the remaining content of {@code parts}. The thread that releases the last reference runs {@code releaseListener}. */
     public static ObjectBody of(List<ByteBuffer> parts, Runnable releaseListener) {
-        return new ObjectBody(parts, releaseListener);
+        List<ByteBuffer> slices = new ArrayList<>(parts);
+        slices.replaceAll(ByteBuffer::slice);
+        return new ObjectBody(slices, List.of(), releaseListener);
+    }
+
+    /** Like {@link #of(List, Runnable)}, for content whose CRC-32C is known. */
+    public static ObjectBody of(List<ByteBuffer> parts, int checksum, Runnable releaseListener) {
+        ObjectBody body = of(parts, releaseListener);
+        body.checksum = checksum;
+        return body;
+    }
+
+    /** Returns the concatenation of {@code bodies}, which takes over one reference to each. Its checksum is derived from theirs. */
+    public static ObjectBody concatenateBodies(List<ObjectBody> bodies) {
+        List<ObjectBody> sources = List.copyOf(bodies);
+        List<ByteBuffer> parts = new ArrayList<>();
+        sources.forEach(source -> parts.addAll(source.parts));
+        return new ObjectBody(parts, sources, () -> sources.forEach(ObjectBody::release));
     }
 
     public int getSize() {
@@ -51,10 +80,22 @@ public final class ObjectBody {
     public int getChecksum() {
         Integer result = checksum;
         if (result == null) {
-            CRC32C crc = new CRC32C();
-            parts.forEach(part -> crc.update(part.duplicate()));
-            result = (int) crc.getValue();
+            result = sources.isEmpty() ? computeChecksum() : combineSourceChecksums();
             checksum = result;
+        }
+        return result;
+    }
+
+    private int computeChecksum() {
+        CRC32C crc = new CRC32C();
+        parts.forEach(part -> crc.update(part.duplicate()));
+        return (int) crc.getValue();
+    }
+
+    private int combineSourceChecksums() {
+        int result = 0;
+        for (ObjectBody source : sources) {
+            result = Checksums.combineChecksums(result, source.getChecksum(), source.size);
         }
         return result;
     }

@@ -8,8 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class ObjectBodyTest {
@@ -27,6 +29,37 @@ class ObjectBodyTest {
         assertThat(body.getChecksum()).isEqualTo(0xE3069283);
         assertThat(body.copySuffix(5)).isEqualTo(encodeText("56789"));
         assertThat(body.copySuffix(100)).isEqualTo(encodeText("123456789"));
+    }
+
+    @Test
+    void concatenationReleasesItsSourcesOnce() {
+        ObjectBody joined = ObjectBody.concatenateBodies(List.of(ObjectBody.of(encodeText("0")), body));
+        assertThat(joined.toByteBuffer()).isEqualTo(encodeText("0123456789"));
+        assertThat(joined.tryRetain()).isTrue();
+        joined.release();
+        assertThat(releaseCount).hasValue(0);
+        joined.release();
+        assertThat(releaseCount).hasValue(1);
+    }
+
+    @Test
+    void combinedChecksumEqualsThatOfTheJoinedBytes() {
+        Random random = new Random(1);
+        byte[] bytes = new byte[40 << 20];
+        random.nextBytes(bytes);
+        for (int round = 0; round < 100; round++) {
+            List<ObjectBody> sources = new ArrayList<>();
+            int offset = 0;
+            for (int count = 1 + round % 4; count > 0; count--) {
+                int size = round == 1 ? (1 << 24) / count + count : random.nextInt(1 << random.nextInt(21));
+                sources.add(ObjectBody.of(ByteBuffer.wrap(bytes, offset, size)));
+                offset += size;
+            }
+            CRC32C expected = new CRC32C();
+            expected.update(bytes, 0, offset);
+
+            assertThat(ObjectBody.concatenateBodies(sources).getChecksum()).isEqualTo((int) expected.getValue());
+        }
     }
 
     @Test

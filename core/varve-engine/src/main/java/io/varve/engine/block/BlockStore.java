@@ -7,6 +7,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.ByteStrings;
 import io.varve.protocol.Limits;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Futures;
@@ -17,6 +18,7 @@ import io.varve.protocol.v1.UploadedObject;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectBody;
 import io.varve.storage.StorageException;
+import io.varve.storage.internal.Checksums;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -178,11 +180,15 @@ public final class BlockStore {
         String name = namePrefix + HexFormat.of().formatHex(randomBytes);
         UploadedObject.Builder uploaded =
                 UploadedObject.newBuilder().setGeneration(generation).setObject(name);
+        int bodyChecksum = 0;
         for (ByteString block : blocks) {
-            uploaded.addBlockSizes(block.size()).addBlockChecksums(ObjectFormat.computeChecksum(block));
+            int checksum = ObjectFormat.computeChecksum(block);
+            uploaded.addBlockSizes(block.size()).addBlockChecksums(checksum);
+            bodyChecksum = Checksums.combineChecksums(bodyChecksum, checksum, block.size());
         }
+        ObjectBody body = ObjectBody.of(ByteStrings.listBuffers(blocks), bodyChecksum, () -> {});
         String key = ShardLayout.getObjectKey(shard, name);
-        ObjectBody object = store.getFormat().encodeBody(key, ObjectType.DATA, blocks, ByteString.EMPTY);
+        ObjectBody object = store.getFormat().encodeBody(key, ObjectType.DATA, body, ByteString.EMPTY);
         CompletableFuture<Optional<String>> write = store.createObject(key, object, priority);
         store.limitWriteDuration(write, key, Duration.ofSeconds(UPLOAD_TIMEOUT_SECONDS));
         return write.thenApply(token -> {

@@ -1,24 +1,29 @@
 package io.varve.engine.block;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.varve.engine.flow.ChunkPool.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.flow.ChunkPool;
+import io.varve.engine.flow.ChunkPool.Chunk;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.OpenPack;
+import io.varve.protocol.ByteStrings;
 import io.varve.storage.ObjectBody;
+import io.varve.storage.internal.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 
-/** The blocks of a pack that is not stored yet. They wait for seconds, so they are kept where no garbage collection copies them. */
+/**
+ * The blocks of a pack that is not stored yet. They wait for seconds, so they are kept in direct memory, which no garbage collection
+ * copies. Their segments share that memory, so sockets send both objects without another copy.
+ */
 final class PackBuffer {
-    private static final int CHUNK_BYTES = 32 << 10;
-    private static final int MAX_FREE_CHUNK_COUNT = 4096;
-    private static final Queue<ByteBuffer> FREE_CHUNKS = new ArrayBlockingQueue<>(MAX_FREE_CHUNK_COUNT);
+    /** Joining smaller blocks for each write of their segment costs less than sending each as a separate buffer. */
+    private static final int MIN_SHARED_BLOCK_BYTES = 16 << 10;
 
     final long position;
     final String name;
@@ -28,15 +33,18 @@ final class PackBuffer {
     int checksumSum;
     int byteCount;
 
-    private final List<ByteBuffer> chunks = new ArrayList<>();
+    private final ChunkPool chunkPool;
+    private final List<Chunk> chunks = new ArrayList<>();
+    private int checksum;
 
-    PackBuffer(OpenPack pack) {
+    PackBuffer(OpenPack pack, ChunkPool chunkPool) {
         this.position = pack.position();
         this.name = pack.name();
+        this.chunkPool = chunkPool;
     }
 
-    /** Copies the inline blocks of {@code decision}, and returns their size. */
-    int addBlocks(Decision decision) {
+    /** Copies the inline blocks of {@code decision}, and returns them. The caller must release each. */
+    List<ObjectBody> addBlocks(Decision decision) {
         OpenPack expected = decision.getInlinePack();
         checkState(
                 expected.position() == position && expected.byteCount() == byteCount,
@@ -45,27 +53,43 @@ final class PackBuffer {
                 name,
                 byteCount);
         int owner = BlockOwners.computeOwner(decision.getInlineDatabase());
-        decision.getInlineBlocks().forEach(block -> addBlock(owner, block));
+        List<ObjectBody> blocks = new ArrayList<>(decision.getInlineBlocks().size());
+        decision.getInlineBlocks().forEach(block -> blocks.add(addBlock(owner, block)));
         checksumSum += decision.getInlineChecksumSum();
-        int addedBytes = byteCount - expected.byteCount();
-        bytesByDatabase.merge(decision.getInlineDatabase(), addedBytes, Integer::sum);
-        return addedBytes;
+        bytesByDatabase.merge(decision.getInlineDatabase(), byteCount - expected.byteCount(), Integer::sum);
+        return blocks;
     }
 
-    private void addBlock(int owner, ByteString block) {
+    private ObjectBody addBlock(int owner, Decision.InlineBlock block) {
+        ByteString data = block.data();
         owners.add(owner);
-        blockSizes.add(block.size());
-        for (int offset = 0; offset < block.size(); ) {
+        blockSizes.add(data.size());
+        checksum = Checksums.combineChecksums(checksum, block.checksum(), data.size());
+        int startOffset = byteCount;
+        for (int offset = 0; offset < data.size(); ) {
             if (byteCount % CHUNK_BYTES == 0) {
-                ByteBuffer free = FREE_CHUNKS.poll();
-                chunks.add(free == null ? ByteBuffer.allocateDirect(CHUNK_BYTES) : free);
+                chunks.add(chunkPool.acquireChunk());
             }
-            ByteBuffer chunk = chunks.get(chunks.size() - 1);
-            int length = Math.min(block.size() - offset, chunk.remaining());
-            block.substring(offset, offset + length).copyTo(chunk);
+            ByteBuffer buffer = chunks.get(chunks.size() - 1).getBuffer();
+            int length = Math.min(data.size() - offset, buffer.remaining());
+            data.substring(offset, offset + length).copyTo(buffer);
             offset += length;
             byteCount += length;
         }
+        return data.size() < MIN_SHARED_BLOCK_BYTES
+                ? ObjectBody.of(ByteStrings.listBuffers(List.of(data)), block.checksum(), () -> {})
+                : shareBytes(startOffset, block.checksum());
+    }
+
+    /** Returns the bytes from {@code startOffset} on. They retain only their own chunks, so a stalled write cannot keep a whole pack. */
+    private ObjectBody shareBytes(int startOffset, int rangeChecksum) {
+        List<Chunk> sharedChunks = List.copyOf(chunks.subList(startOffset / CHUNK_BYTES, chunks.size()));
+        List<ByteBuffer> parts = new ArrayList<>(sharedChunks.size());
+        for (Chunk chunk : sharedChunks) {
+            chunk.retain();
+            parts.add(chunk.getBuffer().duplicate().flip().position(parts.isEmpty() ? startOffset % CHUNK_BYTES : 0));
+        }
+        return ObjectBody.of(parts, rangeChecksum, () -> sharedChunks.forEach(Chunk::release));
     }
 
     OpenPack describePack() {
@@ -74,7 +98,9 @@ final class PackBuffer {
 
     /** Returns the blocks, whose memory is reused once the result is released. No block may be added afterwards. */
     ObjectBody finishBody() {
-        chunks.forEach(ByteBuffer::flip);
-        return ObjectBody.of(chunks, () -> chunks.forEach(chunk -> FREE_CHUNKS.offer(chunk.clear())));
+        ObjectBody body = shareBytes(0, checksum);
+        chunks.forEach(Chunk::release);
+        chunks.clear();
+        return body;
     }
 }

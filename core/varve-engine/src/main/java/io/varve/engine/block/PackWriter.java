@@ -51,7 +51,7 @@ final class PackWriter {
         return createPack(identity, blocks).whenComplete((ignored, error) -> blocks.release());
     }
 
-    /** The object's checksum takes a millisecond, so it is computed outside the event loop. */
+    /** The checksum of a rebuilt pack takes a millisecond, so it is computed outside the event loop. */
     private CompletableFuture<Void> createPack(PackIdentity identity, ObjectBody blocks) {
         ObjectBody object = encodePack(identity, blocks);
         return CompletableFuture.runAsync(
@@ -82,9 +82,7 @@ final class PackWriter {
     /** The result holds its own reference to {@code blocks}, because a socket can read it after its write has ended. */
     private ObjectBody encodePack(PackIdentity identity, ObjectBody blocks) {
         checkState(blocks.tryRetain(), "The blocks of '%s' have been released", identity.name());
-        return store.getFormat()
-                .encodeBody(
-                        getKey(identity), ObjectType.DATA, blocks.getParts(), identity.encodeFooter(), blocks::release);
+        return store.getFormat().encodeBody(getKey(identity), ObjectType.DATA, blocks, identity.encodeFooter());
     }
 
     private CompletableFuture<Optional<Footer>> readFooter(PackIdentity identity) {

@@ -124,13 +124,21 @@ public final class Packer implements OpenPacks {
         return bufferedBytes;
     }
 
-    /** Adds the inline blocks of {@code decision}, which has just been appended to the log. */
-    public void addBlocks(Decision decision) {
-        String database = decision.getInlineDatabase();
-        String key = selectKey(database);
-        PackBuffer pack = buffersByDatabase.computeIfAbsent(key, ignored -> new PackBuffer(decision.getInlinePack()));
-        int addedBytes = pack.addBlocks(decision);
-        bufferedBytes += addedBytes;
+    /** Adds the inline blocks of {@code decision} to their pack, and returns them for the log. Call {@link #closePackIfFull} once it is appended. */
+    public StreamChannel.InlineBlocks addBlocks(Decision decision) {
+        OpenPack target = decision.getInlinePack();
+        PackBuffer pack = buffersByDatabase.computeIfAbsent(
+                selectKey(decision.getInlineDatabase()), ignored -> new PackBuffer(target, memoryPool.getChunkPool()));
+        List<ObjectBody> blocks = pack.addBlocks(decision);
+        bufferedBytes += pack.byteCount - target.byteCount();
+        return new StreamChannel.InlineBlocks(
+                blocks, decision.getInlineChecksumSum(), target.position(), target.byteCount());
+    }
+
+    public void closePackIfFull(Decision decision) {
+        String key = selectKey(decision.getInlineDatabase());
+        PackBuffer pack = requireNonNull(buffersByDatabase.get(key));
+        int addedBytes = pack.byteCount - decision.getInlinePack().byteCount();
         if (isFull(pack)) {
             closePack(key);
             recordBusyDatabases(pack);

@@ -47,6 +47,7 @@ public final class MemoryPool {
     /** An owner of at most this much may also use the last free bytes. */
     public static final long SMALL_OWNER_BYTES = 1 << 20;
 
+    private final ChunkPool chunkPool = new ChunkPool();
     private final long capacityBytes;
     private final long guaranteedBytes;
 
@@ -115,6 +116,11 @@ public final class MemoryPool {
         if (byteCount != 0) {
             usedBytes.addAndGet(stage.ordinal(), byteCount);
         }
+    }
+
+    /** Returns the direct memory of packs, whose bytes their owners charge to {@link Stage#MEMORY_TABLES}. */
+    public ChunkPool getChunkPool() {
+        return chunkPool;
     }
 
     public long getCapacityBytes() {

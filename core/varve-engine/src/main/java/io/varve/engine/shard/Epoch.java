@@ -14,7 +14,6 @@ import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Decision;
-import io.varve.engine.state.OpenPack;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.state.StateMachine;
@@ -184,16 +183,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         eventLoop.checkOwnership();
         try {
             if (!decision.getInlineBlocks().isEmpty()) {
-                OpenPack pack = decision.getInlinePack();
-                applyBatch(
-                        decision.getBatch(),
-                        decision.getLeaseTimeMillis(),
-                        new StreamChannel.InlineBlocks(
-                                decision.getInlineBlocks(),
-                                decision.getInlineChecksumSum(),
-                                pack.position(),
-                                pack.byteCount()));
-                packer.addBlocks(decision);
+                applyBatch(decision.getBatch(), decision.getLeaseTimeMillis(), packer.addBlocks(decision));
+                packer.closePackIfFull(decision);
             } else if (!decision.getBatch().isEmpty()) {
                 applyBatch(decision.getBatch(), decision.getLeaseTimeMillis(), StreamChannel.InlineBlocks.NONE);
             }

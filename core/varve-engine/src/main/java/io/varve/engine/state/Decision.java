@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * runs again from the start if it needs an uncached page, so it must have no other effect.
  */
 public final class Decision {
+    /** The stored bytes of a block, and their CRC-32C. */
+    public record InlineBlock(ByteString data, int checksum) {}
+
     private final IndexView view;
     private final long logPosition;
     private final OpenPacks openPacks;
@@ -30,7 +33,7 @@ public final class Decision {
     private final long uptimeMicros;
     private final Supplier<Optional<HostUptime>> hostUptimeReader;
     private final int stepBytes;
-    private final List<ByteString> inlineBlocks = new ArrayList<>();
+    private final List<InlineBlock> inlineBlocks = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
     private String inlineDatabase = "";
     private @Nullable OpenPack inlinePack;
@@ -133,7 +136,7 @@ public final class Decision {
                 // The node has compared a supplied checksum with the data.
                 .setChecksum(added.hasDataChecksum() ? added.getDataChecksum() : ByteStrings.computeChecksum(block))
                 .build();
-        inlineBlocks.add(block);
+        inlineBlocks.add(new InlineBlock(block, location.getChecksum()));
         inlineBytes += block.size();
         inlineChecksumSum += location.getChecksum();
         return location;
@@ -149,7 +152,7 @@ public final class Decision {
         return requireNonNull(inlinePack, "inlinePack");
     }
 
-    public List<ByteString> getInlineBlocks() {
+    public List<InlineBlock> getInlineBlocks() {
         return inlineBlocks;
     }
 

@@ -3,6 +3,7 @@ package io.varve.engine.stream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.engine.format.LogSection;
+import io.varve.storage.ObjectBody;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ final class OpenSection {
     final LogSection.Builder header;
 
     private final List<ByteString> records = new ArrayList<>();
-    private final List<ByteString> blocks = new ArrayList<>();
+    private final List<ObjectBody> blocks = new ArrayList<>();
     private int recordBytes;
     private int blockBytes;
 
@@ -35,15 +36,15 @@ final class OpenSection {
         if (blocks.isEmpty()) {
             header.setPackPosition(inline.packPosition()).setPackOffset(inline.packOffset());
         }
-        for (ByteString block : inline.blocks()) {
+        for (ObjectBody block : inline.blocks()) {
             blocks.add(block);
-            blockBytes += block.size();
-            header.addBlockSizes(block.size());
+            blockBytes += block.getSize();
+            header.addBlockSizes(block.getSize());
         }
         return recordBytes + blockBytes - earlierBytes;
     }
 
-    List<ByteString> getBlocks() {
+    List<ObjectBody> getBlocks() {
         return blocks;
     }
 

@@ -43,7 +43,7 @@ final class SingleStoreSlots implements Slots {
 
     @Override
     public CompletableFuture<Boolean> writeSegment(
-            long slot, List<ByteString> blocks, SegmentFooter footer, Priority priority) {
+            long slot, ObjectBody blocks, SegmentFooter footer, Priority priority) {
         WrittenSlot written = new WrittenSlot(slot);
         writtenSlots.add(written);
         ObjectBody object = store.getFormat()

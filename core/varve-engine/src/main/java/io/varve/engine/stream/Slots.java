@@ -1,11 +1,10 @@
 package io.varve.engine.stream;
 
-import com.google.protobuf.ByteString;
 import io.varve.engine.format.SegmentFooter;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.HeapLimits;
-import java.util.List;
+import io.varve.storage.ObjectBody;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -31,9 +30,8 @@ interface Slots {
         return StreamLayout.isZonal(streamId) ? new ZonalSlots(store, streamId) : new SingleStoreSlots(store, streamId);
     }
 
-    /** Writes a segment. The result is true once no seal can take its slot, and false if a seal was found there. */
-    CompletableFuture<Boolean> writeSegment(
-            long slot, List<ByteString> blocks, SegmentFooter footer, Priority priority);
+    /** Writes a segment, and takes over the reference to {@code blocks}. The result is true once no seal can take its slot, and false if a seal was found there. */
+    CompletableFuture<Boolean> writeSegment(long slot, ObjectBody blocks, SegmentFooter footer, Priority priority);
 
     /** Deletes the keys that {@link #writeSegment} has used below {@code endSlot}, each once. A late copy can outlive that (R1). */
     CompletableFuture<Void> deleteWrittenSlots(long endSlot);

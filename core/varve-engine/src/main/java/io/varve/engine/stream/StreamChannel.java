@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.LogSection;
+import io.varve.storage.ObjectBody;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,8 +23,8 @@ public final class StreamChannel {
         default void onStreamRetired() {}
     }
 
-    /** The inline blocks of one decision, with their offset in the pack that starts at {@code packPosition}. */
-    public record InlineBlocks(List<ByteString> blocks, int checksumSum, long packPosition, int packOffset) {
+    /** The inline blocks of one decision, with their offset in the pack that starts at {@code packPosition}. The channel takes over a reference to each. */
+    public record InlineBlocks(List<ObjectBody> blocks, int checksumSum, long packPosition, int packOffset) {
         public static final InlineBlocks NONE = new InlineBlocks(List.of(), 0, 0, 0);
     }
 

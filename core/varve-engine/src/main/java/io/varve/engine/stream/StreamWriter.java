@@ -1,6 +1,5 @@
 package io.varve.engine.stream;
 
-import com.google.protobuf.ByteString;
 import io.varve.engine.flow.WriteWindow;
 import io.varve.engine.format.LogSection;
 import io.varve.engine.format.SegmentFooter;
@@ -8,6 +7,7 @@ import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ObjectBody;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -299,7 +299,7 @@ public final class StreamWriter {
 
     private CompletableFuture<Boolean> writeSegment(long slot, PendingSegment segment) {
         SegmentFooter.Builder footer = SegmentFooter.newBuilder().setDurableSlot(durableSlot);
-        List<ByteString> blocks = new ArrayList<>();
+        List<ObjectBody> blocks = new ArrayList<>();
         int bodyOffset = 0;
         for (OpenSection open : segment.openSections) {
             LogSection section = open.buildSection(slot, bodyOffset);
@@ -312,7 +312,7 @@ public final class StreamWriter {
         segment.openSections.clear();
         return slots.writeSegment(
                 slot,
-                blocks,
+                ObjectBody.concatenateBodies(blocks),
                 footer.build(),
                 pacer.recordCut(segment.decisionCount, segment.byteCount, segment.startNanos));
     }

@@ -2,7 +2,6 @@ package io.varve.engine.stream;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
 import io.varve.engine.format.SegmentFooter;
 import io.varve.engine.store.Footer;
 import io.varve.engine.store.ObjectType;
@@ -44,7 +43,7 @@ final class ZonalSlots implements Slots {
 
     @Override
     public CompletableFuture<Boolean> writeSegment(
-            long slot, List<ByteString> blocks, SegmentFooter footer, Priority priority) {
+            long slot, ObjectBody blocks, SegmentFooter footer, Priority priority) {
         String key = StreamLayout.getSlotKey(streamId, slot);
         ObjectBody object = store.getFormat().encodeBody(key, ObjectType.STREAM_SEGMENT, blocks, footer.toByteString());
         return loadZones().thenCompose(zones -> {

@@ -2,6 +2,7 @@ package io.varve.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.index.IndexOptions;
@@ -10,8 +11,10 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.storage.WriteResult;
 import io.varve.testkit.Testbed;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +62,56 @@ class PackTest {
         commitLargeBlocks(concurrency);
 
         assertThat(fixture.listKeys("pack/")).hasSize(earlierPackCount + expectedPackCount);
+    }
+
+    /** Hedged and failed writes share the chunks. With assertions enabled, one that is used after its release reads as zeros. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void segmentsAndPacksShareChunksAndReleaseThemAll(long seed) {
+        fixture = new ShardFixture(seed, EngineOptions.DEFAULT);
+        MemoryPool pool = new MemoryPool(1 << 30);
+        leader = fixture.startNode(pool);
+        fixture.environment.await(leader.startTakeover());
+        leader.execute(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        random = new Random(seed);
+        leader.connection.mapWriteReplies(result ->
+                random.nextInt(4) == 0 ? new WriteResult.Unknown(WriteResult.Reason.OTHER, "lost reply") : result);
+        List<ByteString> blocks = new ArrayList<>();
+        List<CompletableFuture<Response>> replies = new ArrayList<>();
+        for (int count = 0; count < 60; count++) {
+            Request.Builder commit = fixture.newCommit();
+            // A small commit would make the leader refuse the inline blocks of the large ones.
+            for (int size : List.of(random.nextInt(2000), random.nextInt(16 << 10, 120_000))) {
+                byte[] content = new byte[size];
+                random.nextBytes(content);
+                NewBlock block = BlockCodec.compressBlock(content).build();
+                commit.getCommitBuilder().getChangesBuilder(0).addAddedBlocks(block);
+                blocks.add(block.getData());
+            }
+            replies.add(leader.shard.executeAsLeader(commit.build()));
+            fixture.environment.runFor(Duration.ofMillis(5));
+        }
+        assertThat(pool.getChunkPool().countUnreleasedChunks()).isPositive();
+        assertThat(fixture.environment.await(Futures.collectResults(replies))).allMatch(Response::hasReceipt);
+        assertThat(readStoredBlocks(blocks.size())).isEqualTo(blocks);
+
+        fixture.environment.runFor(Duration.ofSeconds(60));
+
+        assertThat(pool.getChunkPool().countUnreleasedChunks()).isZero();
+        assertThat(readStoredBlocks(blocks.size())).isEqualTo(blocks);
+    }
+
+    /** Reads from segments or packs. Each version has two blocks. */
+    private List<ByteString> readStoredBlocks(int blockCount) {
+        return IntStream.rangeClosed(1, blockCount)
+                .mapToObj(id -> leader.execute(Request.newBuilder()
+                        .setDatabase(ShardFixture.DATABASE)
+                        .setReadBlock(ReadBlock.newBuilder()
+                                .setTable(ShardFixture.TABLE)
+                                .setVersion(blockCount / 2)
+                                .setBlockId(id))))
+                .map(response -> fixture.readBlock(response.getLocatedBlock().getLocation()))
+                .toList();
     }
 
     /** Commits 16 MiB, and waits for the full packs. */

@@ -1,9 +1,5 @@
 package io.varve.server.http;
 
-import io.varve.protocol.ByteStrings;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,15 +9,19 @@ import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.ByteStrings;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.server.security.Authorizer;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/execute} and, for each operation of Request, {@code POST /v1/<operation>}. */
@@ -34,8 +34,9 @@ public final class JsonApi {
     /** What one JSON token takes in the trees besides its text, up to the limit on tokens. */
     private static final int TOKEN_BYTES = 200;
 
-    private static final int[] TOKEN_COUNTS_BY_BYTE =
-            IntStream.range(0, 256).map(value -> "{}[]:,".indexOf(value) >= 0 ? 1 : 0).toArray();
+    private static final int[] TOKEN_COUNTS_BY_BYTE = IntStream.range(0, 256)
+            .map(value -> "{}[]:,".indexOf(value) >= 0 ? 1 : 0)
+            .toArray();
 
     /** A reply is printed into a buffer that doubles, and copied to two strings and to bytes. */
     private static final int PRINT_COPY_COUNT = 5;

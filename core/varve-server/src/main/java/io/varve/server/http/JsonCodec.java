@@ -1,27 +1,27 @@
 package io.varve.server.http;
 
-import com.google.gson.JsonPrimitive;
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.Message;
-import java.util.Base64;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageOrBuilder;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.util.JsonFormat;
 import io.varve.protocol.v1.Request;
 import io.varve.server.json.StrictJson;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between messages and the protobuf JSON mapping. */
@@ -83,7 +83,8 @@ public final class JsonCodec {
             if (field.isRepeated() && value.isJsonArray()) {
                 for (int index = 0; index < value.getAsJsonArray().size(); index++) {
                     int elementIndex = index;
-                    for (Consumer<Message.Builder> setter : checkValue(value.getAsJsonArray().get(index), field)) {
+                    for (Consumer<Message.Builder> setter :
+                            checkValue(value.getAsJsonArray().get(index), field)) {
                         setters.add(message -> setter.accept(message.getRepeatedFieldBuilder(field, elementIndex)));
                     }
                 }
@@ -123,7 +124,8 @@ public final class JsonCodec {
             return Optional.empty();
         }
         try {
-            return Optional.of(UnsafeByteOperations.unsafeWrap(Base64.getDecoder().decode(value.getAsString())));
+            return Optional.of(
+                    UnsafeByteOperations.unsafeWrap(Base64.getDecoder().decode(value.getAsString())));
         } catch (IllegalArgumentException e) {
             return Optional.empty();
         }

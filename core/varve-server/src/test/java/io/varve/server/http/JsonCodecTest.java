@@ -1,17 +1,17 @@
 package io.varve.server.http;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.util.JsonFormat;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Base64;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,7 +62,12 @@ class JsonCodecTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{\"data\": \"%s!\"}", "{\"content_hash\": \"%s\", \"contentHash\": \"QQ==\"}", "{\"data\": \"%s\"}, null"})
+    @ValueSource(
+            strings = {
+                "{\"data\": \"%s!\"}",
+                "{\"content_hash\": \"%s\", \"contentHash\": \"QQ==\"}",
+                "{\"data\": \"%s\"}, null"
+            })
     void refusesInvalidBlockWithLongBytes(String block) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> parseChange("{\"added_blocks\": [" + block.formatted("QUFB".repeat(1000)) + "]}"));

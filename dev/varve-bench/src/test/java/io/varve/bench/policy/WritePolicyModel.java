@@ -13,6 +13,7 @@ import io.varve.protocol.Requests;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
 import io.varve.simulator.Operation;
+import io.varve.storage.ObjectBody;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.Arrays;
@@ -85,7 +86,9 @@ public final class WritePolicyModel implements LogWriter.Listener {
         environment.schedule((long) (meanGapNanos * environment.getRandom().nextExponential()), () -> {
             long startNanos = environment.nanoTime();
             referenceNanos.recordValue(store.sampleNanos(Operation.PUT, 4096));
-            writer.appendDecision(RECORDS, new StreamChannel.InlineBlocks(List.of(block), 0, 1, 0));
+            writer.appendDecision(
+                    RECORDS,
+                    new StreamChannel.InlineBlocks(List.of(ObjectBody.of(block.asReadOnlyByteBuffer())), 0, 1, 0));
             writer.awaitDurable(writer.getAppendedPosition())
                     .thenRun(() -> commitNanos.recordValue(environment.nanoTime() - startNanos));
             scheduleCommit(writer, meanGapNanos);
