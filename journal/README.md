@@ -42,6 +42,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Not decompressing trusted blocks](trusted-blocks.md)
 - [Writing a large block once](shared-uploads.md)
 - [Large packs](large-packs.md)
+- [Who uploads a block](upload-policy.md)
 - [The index](index.md)
 - [Why a large commit runs in steps](large-commits.md)
 - [What grew with size and age](size-and-age.md)

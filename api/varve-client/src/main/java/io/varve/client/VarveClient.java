@@ -317,8 +317,8 @@ public final class VarveClient implements AutoCloseable {
 
         /**
          * Sets the cluster and the nodes to contact: {@code varve://CLUSTER_ID@HOST:PORT,...}, as {@code varve status} prints it.
-         * Nodes that listen only on loopback also accept plain {@code HOST:PORT,...}. The client discovers the other nodes. Put the
-         * nearest first: it serves large commits. Block reads are spread over those that lead a shard.
+         * Nodes that listen only on loopback also accept plain {@code HOST:PORT,...}. The client discovers the other nodes. One on
+         * this host, named by its IP address or as {@code localhost}, serves large commits. Block reads are spread over those that lead a shard.
          */
         public Builder endpoints(String endpoints) {
             connectionString = ConnectionString.parse(endpoints);

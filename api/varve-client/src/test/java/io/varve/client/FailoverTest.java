@@ -48,15 +48,58 @@ class FailoverTest {
             cluster.connect(cluster.newClientBuilder()).getDatabase("acme");
 
     @Test
-    void sendsSmallCommitToLeaderAndLargeCommitToFirstEndpoint() {
+    void sendsSmallCommitToLeaderAndSpreadsLargeCommits() {
         cluster.respond(COMMIT, newReceipt(1));
-        byte[] content = new byte[2 << 20];
+
+        assertThat(commitBlocks(database, 3, 100)).containsOnly(LEADER);
+        assertThat(commitBlocks(database, 3, 2 << 20)).containsExactlyInAnyOrder(LOCAL, LEADER, STANDBY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"localhost:1", "127.0.0.1:1", "[::1]:1"})
+    void sendsLargeCommitsToNodeOnItsHost(String address) {
+        cluster.respond(COMMIT, newReceipt(1));
+        Database other = cluster.connect(cluster.newClientBuilder().endpoints(LEADER + "," + address))
+                .getDatabase("acme");
+
+        assertThat(commitBlocks(other, 3, 2 << 20)).containsOnly(address);
+
+        cluster.deadNodes.add(address);
+        assertThat(commitBlocks(other, 1, 2 << 20))
+                .hasSize(2)
+                .startsWith(address)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void sendsBlocksToTheUploadersThatTheLeaderNames() {
+        cluster.respond(
+                COMMIT,
+                newReceipt(1).toBuilder()
+                        .addUploaderAddresses("a:1")
+                        .addUploaderAddresses("b:1")
+                        .build(),
+                newReceipt(1));
+
+        assertThat(commitBlocks(database, 1, 64 << 10)).containsExactly(LEADER);
+        assertThat(commitBlocks(database, 4, 64 << 10)).containsExactlyInAnyOrder("a:1", "a:1", "b:1", "b:1");
+        assertThat(commitBlocks(database, 1, 100)).containsExactly(LEADER);
+        environment.runFor(Duration.ofSeconds(10));
+        assertThat(commitBlocks(database, 1, 64 << 10)).containsExactly(LEADER);
+    }
+
+    /** Returns the addresses of the attempts. */
+    private List<String> commitBlocks(Database target, int commitCount, int blockBytes) {
+        int earlierCount = cluster.getAttempts(COMMIT).size();
+        byte[] content = new byte[blockBytes];
         environment.getRandom().nextBytes(content);
-
-        environment.await(database.newCommit().commitAsync());
-        environment.await(database.newCommit().addBlock("events", content).commitAsync());
-
-        assertThat(cluster.getAttempts(COMMIT)).extracting(Attempt::address).containsExactly(LEADER, LOCAL);
+        for (int count = 0; count < commitCount; count++) {
+            environment.await(target.newCommit().addBlock("events", content).commitAsync());
+        }
+        return cluster.getAttempts(COMMIT).stream()
+                .skip(earlierCount)
+                .map(Attempt::address)
+                .toList();
     }
 
     @Test

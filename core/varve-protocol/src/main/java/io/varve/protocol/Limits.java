@@ -5,6 +5,9 @@ public final class Limits {
     /** Holds the zstd frame of any 4 MiB of content. */
     public static final int MAX_STORED_BLOCK_BYTES = (4 << 20) + (16 << 10);
 
+    /** A commit with fewer block bytes is not worth a store write of its own. */
+    public static final int MIN_UPLOAD_BYTES = 16 << 10;
+
     public static final int MAX_UNCOMPRESSED_BLOCK_BYTES = 64 << 20;
     public static final int MAX_BLOCK_METADATA_BYTES = 16 << 10;
     public static final int MAX_TABLE_METADATA_BYTES = 256 << 10;

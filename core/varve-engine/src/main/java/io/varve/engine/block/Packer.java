@@ -20,6 +20,7 @@ import io.varve.engine.state.OpenPacks;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.StreamChannel;
 import io.varve.protocol.ByteStrings;
+import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ObjectBody;
 import java.util.ArrayDeque;
@@ -47,8 +48,6 @@ import java.util.stream.Collectors;
  * leader then crashes, its successor registers both, and reads their blocks from the segments.
  */
 public final class Packer implements OpenPacks {
-    /** A smaller commit is not worth a store write of its own. */
-    public static final int MIN_UPLOAD_BYTES = 16 << 10;
 
     /** Releasing or checking one block reads the index entry of its pack, which lists all of them. */
     static final int FULL_PACK_BLOCK_COUNT = 1000;
@@ -142,7 +141,7 @@ public final class Packer implements OpenPacks {
         if (isFull(pack)) {
             closePack(key);
             recordBusyDatabases(pack);
-        } else if (addedBytes >= MIN_UPLOAD_BYTES && writer.isLinkSaturated()) {
+        } else if (addedBytes >= Limits.MIN_UPLOAD_BYTES && writer.isLinkSaturated()) {
             // A full pack would delay the log for long. A pack for one commit costs as much as an upload.
             closePack(key);
         }

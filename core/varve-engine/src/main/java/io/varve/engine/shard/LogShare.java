@@ -1,6 +1,5 @@
 package io.varve.engine.shard;
 
-import io.varve.engine.block.Packer;
 import io.varve.engine.flow.UsageMeter;
 import io.varve.protocol.runtime.Environment;
 import java.util.concurrent.TimeUnit;
@@ -26,24 +25,17 @@ final class LogShare {
         usage.recordBytes(database, byteCount);
     }
 
-    /**
-     * Returns whether a commit's blocks may be inline, where the small commits of other databases would wait for them
-     * (R3). Redirected bytes count too, so that a database over its quota stays out of the log.
-     */
-    boolean tryInline(String database, long blockBytes, boolean isLinkSaturated, long nowNanos) {
-        if (blockBytes < Packer.MIN_UPLOAD_BYTES) {
-            // All shards share the value, so most commits only read it.
-            if (neighborEndNanos.get() - nowNanos < NEIGHBOR_TIMEOUT_NANOS / 2 && !usage.isHeavy(database)) {
-                neighborEndNanos.set(nowNanos + NEIGHBOR_TIMEOUT_NANOS);
-            }
-            return true;
+    /** Records a commit whose blocks are too small for an upload. */
+    void recordSmallCommit(String database, long nowNanos) {
+        // All shards share the value, so most commits only read it.
+        if (neighborEndNanos.get() - nowNanos < NEIGHBOR_TIMEOUT_NANOS / 2 && !usage.isHeavy(database)) {
+            neighborEndNanos.set(nowNanos + NEIGHBOR_TIMEOUT_NANOS);
         }
-        // An inline block is sent twice, and an uploaded one once.
-        if (!isLinkSaturated && (!hasNeighbors(nowNanos) || !usage.exceedsLightOwners(database, NEIGHBOR_FACTOR))) {
-            return true;
-        }
-        usage.recordBytes(database, blockBytes);
-        return false;
+    }
+
+    /** Returns whether the small commits of other databases would mostly wait for the bytes of {@code database} (R3). */
+    boolean delaysNeighbors(String database, long nowNanos) {
+        return hasNeighbors(nowNanos) && usage.exceedsLightOwners(database, NEIGHBOR_FACTOR);
     }
 
     /** Returns whether the process's stream has recently carried a small commit of a light database. */

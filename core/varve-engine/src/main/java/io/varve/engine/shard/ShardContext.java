@@ -8,11 +8,13 @@ import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.ConcurrencyLimiter;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * What the shards of one process share. {@code nodeId} and {@code nodeAddress} name it in the roots that it writes.
  *
  * @param neighborEndNanos until when the process's stream counts as carrying the small commits of light databases
+ * @param uploadCapacity what placement has last measured
  * @param standbyWarmUps lets one standby at a time load index pages, because a node can become the standby of many shards at once
  */
 public record ShardContext(
@@ -24,6 +26,7 @@ public record ShardContext(
         MemoryPool memoryPool,
         Streams streams,
         AtomicLong neighborEndNanos,
+        AtomicReference<UploadCapacity> uploadCapacity,
         ConcurrencyLimiter standbyWarmUps) {
     /** Creates the context of a process, with its own log stream. A process with an empty {@code nodeId} only reads. */
     public ShardContext(
@@ -47,6 +50,7 @@ public record ShardContext(
                                 : options.toStreamOptions(memoryPool.getCapacityBytes()),
                         new StoredRoots()),
                 new AtomicLong(store.getEnvironment().nanoTime()),
+                new AtomicReference<>(UploadCapacity.UNLIMITED),
                 new ConcurrencyLimiter(1, store.getEventLoop()));
     }
 

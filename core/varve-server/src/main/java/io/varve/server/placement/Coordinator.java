@@ -2,6 +2,7 @@ package io.varve.server.placement;
 
 import com.google.common.base.Suppliers;
 import io.varve.engine.shard.ShardContext;
+import io.varve.engine.shard.UploadCapacity;
 import io.varve.protocol.Transport;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.Member;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -63,6 +65,7 @@ public final class Coordinator {
     private final Planner planner;
     private final Backoff exclusion;
     private final ShardControllers controllers;
+    private final AtomicReference<UploadCapacity> uploadCapacity;
     private final ShardAnnouncer announcer;
     private final HandoverSender handoverSender;
     private final UnreadableKeyMonitor keyMonitor;
@@ -117,6 +120,7 @@ public final class Coordinator {
         evictor = new Evictor(loop, view, membership.getHeartbeat(), reports);
         planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);
+        uploadCapacity = context.uploadCapacity();
         controllers = new ShardControllers(loop, view, membership, dataTransport, context, shardCount);
         announcer = new ShardAnnouncer(loop, view, shardCount);
         handoverSender = new HandoverSender(loop, view, membership);
@@ -199,7 +203,7 @@ public final class Coordinator {
         reporter.takeSample(
                 controllers.getWriteStallNanos(), placement.isIdle(), ledShards, controllers.isTakingOverFromPeer());
         announcer.announceLoads(ledShards, placement, reporter.isUnderPressure());
-        ledShards.forEach(controller -> controller.getRoute().setLinkBudget(reporter.getLinkBudget()));
+        uploadCapacity.set(placement.describeUploadCapacity(view.getSelf().getId(), reporter.getLinkBudget()));
         controllers.checkRoots();
         if (phase != Phase.STOPPED) {
             view.setOwnCapacity(reporter.getCapacity(), reporter.isStoreImpaired());

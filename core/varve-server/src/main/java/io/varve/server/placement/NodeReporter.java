@@ -95,7 +95,10 @@ final class NodeReporter {
         return capacity;
     }
 
-    /** See {@link io.varve.server.routing.ShardRoute#getLinkBudget}. */
+    /**
+     * Returns the bytes a second that this node should accept inline for all its shards together. It is {@link Long#MAX_VALUE}
+     * unless the node has measured its link during a saturation, and it does not depend on the load.
+     */
     long getLinkBudget() {
         return capacity.getLinkBytesPerSecond() > 0
                 ? (long) Capacities.computeLinkBudget(capacity.getLinkBytesPerSecond())

@@ -5,6 +5,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import com.google.common.math.Quantiles;
+import io.varve.engine.shard.UploadCapacity;
 import io.varve.protocol.v1.Member;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.ShardLeader;
@@ -129,6 +130,26 @@ final class Placement {
                 .filter(member -> member.getStoreImpaired()
                         && !member.getEvicted()
                         && getNodeWeight(member.getNode().getId()) > 0)
+                .toList();
+    }
+
+    /** Returns the nodes that can upload blocks for the node {@code leaderId}, whose link has {@code linkBudget}. */
+    UploadCapacity describeUploadCapacity(String leaderId, long linkBudget) {
+        return linkBudget == Long.MAX_VALUE
+                ? UploadCapacity.UNLIMITED
+                : new UploadCapacity(
+                        linkBudget,
+                        listUploaders(leaderSet.getSpares(), leaderId),
+                        listUploaders(leaderSet.getMembers(), leaderId));
+    }
+
+    private List<String> listUploaders(List<Member> candidates, String leaderId) {
+        return candidates.stream()
+                .filter(member -> !member.getStoreImpaired() && !member.getReportsStoreFault())
+                .map(Member::getNode)
+                .filter(node -> !node.getId().equals(leaderId))
+                .sorted(Comparator.comparingLong(node -> getNodeWeight(node.getId())))
+                .map(NodeDescriptor::getAddress)
                 .toList();
     }
 

@@ -8,6 +8,7 @@ import io.varve.engine.flow.WriteWindow;
 import io.varve.engine.shard.ShardContext;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.Requests;
+import io.varve.protocol.UploaderHints;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.Request;
@@ -27,6 +28,7 @@ final class BlockUploader {
     private final BlockStore blockStore;
     private final WriteWindow uploadWindow;
     private final UploadBatcher batcher;
+    private final UploaderHints hints;
     private final Streams streams;
     private final long inlineCommitBytes;
 
@@ -37,13 +39,20 @@ final class BlockUploader {
         environment = context.store().getEnvironment();
         uploadWindow = new WriteWindow(MIN_UPLOAD_WINDOW_BYTES, environment);
         batcher = new UploadBatcher(environment, this::uploadBatch);
+        hints = new UploaderHints(environment::nanoTime);
         streams = context.streams();
         inlineCommitBytes = context.options().inlineCommitBytes();
     }
 
-    /** Returns whether to offer {@code request} to the leader with its blocks. Call it once for each request. */
-    boolean tryInline(ShardRoute route, Request request) {
-        return !batcher.recordAndCheckBulk(route, request) && Requests.fitsInline(request, inlineCommitBytes);
+    /** Returns false if the leader is known to refuse the blocks of {@code request}, which then need not cross its link. */
+    boolean mayBeInline(Request request) {
+        return Requests.fitsInline(request, inlineCommitBytes)
+                && hints.findUploaders(request).isEmpty();
+    }
+
+    /** Learns from the leader's {@code response} whether it refuses the blocks of the database. */
+    void recordResponse(Request request, Response response) {
+        hints.recordResponse(request, response);
     }
 
     /** Passes the request, with locations in place of its blocks, to {@code nextStage}. */

@@ -130,15 +130,16 @@ public final class RequestRouter {
     }
 
     private CompletableFuture<Response> storeAndDeliver(ShardRoute route, Request request) {
-        if (!uploader.tryInline(route, request)) {
+        if (!uploader.mayBeInline(request)) {
             return uploadAndDeliver(route, request, 1);
         }
         return deliverRequest(route, request).thenCompose(response -> uploadIfRequired(route, request, response, 1));
     }
 
-    /** A leader refuses inline blocks above a database's share of the log, and uploads of an expired generation. */
+    /** A leader refuses inline blocks by its {@code UploadPolicy}, and uploads of an expired generation. */
     private CompletableFuture<Response> uploadIfRequired(
             ShardRoute route, Request request, Response response, int uploadCount) {
+        uploader.recordResponse(request, response);
         return Failures.hasCode(response, FailureCode.UPLOAD_REQUIRED)
                 ? uploadAndDeliver(route, request, uploadCount)
                 : CompletableFuture.completedFuture(response);

@@ -29,7 +29,6 @@ public final class ShardRoute {
 
     private final LongAdder requestCount = new LongAdder();
     private final LongAdder requestBytes = new LongAdder();
-    private volatile long linkBudget = Long.MAX_VALUE;
 
     private volatile String takeoverFailure = "";
 
@@ -58,18 +57,6 @@ public final class ShardRoute {
     public Load drainLoad() {
         return new Load(
                 (double) requestCount.sumThenReset(), (double) requestBytes.sumThenReset() / BYTES_PER_LOAD_UNIT);
-    }
-
-    /**
-     * Returns the bytes a second that this node should accept inline for all its shards together, while it leads this one. It is
-     * {@link Long#MAX_VALUE} unless the node has measured its link during a saturation, and it does not depend on the load.
-     */
-    public long getLinkBudget() {
-        return linkBudget;
-    }
-
-    public void setLinkBudget(long bytesPerSecond) {
-        linkBudget = bytesPerSecond;
     }
 
     Destination getDestination() {

@@ -2,7 +2,6 @@ package io.varve.server.routing;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.engine.catalog.SteppedCommitter;
-import io.varve.engine.flow.UsageMeter;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
@@ -25,20 +24,8 @@ final class UploadBatcher {
 
     private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-    /** A smaller commit saves too few bytes to wait for a second store write. */
-    private static final int MIN_BULK_COMMIT_BYTES = 16 << 10;
-
-    /** About 50 MiB/s, at which a batch fills within its wait, and so costs no more than a segment. */
-    private static final long MIN_BULK_RECENT_BYTES = 16 << 20;
-
-    /** Beside other large blocks, the segment after the upload would be as slow as one with the blocks. */
-    private static final double MIN_BULK_SHARE = 0.8;
-
     private final EventLoop eventLoop;
     private final BiFunction<ShardRoute, List<Request>, CompletableFuture<List<Request>>> uploader;
-
-    @GuardedBy("this")
-    private final UsageMeter usage;
 
     @GuardedBy("this")
     private final Map<String, Batch> batchesByDatabase = new HashMap<>();
@@ -48,25 +35,11 @@ final class UploadBatcher {
             Environment environment, BiFunction<ShardRoute, List<Request>, CompletableFuture<List<Request>>> uploader) {
         this.uploader = uploader;
         eventLoop = environment.newEventLoop();
-        usage = new UsageMeter(environment::nanoTime);
-    }
-
-    /** Counts the blocks of {@code request}. Returns whether its database fills batches and sends most of this node's large blocks. */
-    boolean recordAndCheckBulk(ShardRoute route, Request request) {
-        long blockBytes = Requests.countBlockBytes(request);
-        if (blockBytes < MIN_BULK_COMMIT_BYTES || !canShare(route, request)) {
-            return false;
-        }
-        String database = request.getDatabase();
-        synchronized (this) {
-            usage.recordBytes(database, blockBytes);
-            return usage.getBytes(database) >= MIN_BULK_RECENT_BYTES && usage.hasShare(database, MIN_BULK_SHARE);
-        }
     }
 
     /** Returns {@code request} with locations in place of its blocks, once they are stored. */
     CompletableFuture<Request> uploadBlocks(ShardRoute route, Request request) {
-        if (Requests.countBlockBytes(request) >= FULL_BATCH_BYTES || !canShare(route, request)) {
+        if (Requests.countBlockBytes(request) >= FULL_BATCH_BYTES || !canShare(request)) {
             return uploader.apply(route, List.of(request)).thenApply(uploaded -> uploaded.get(0));
         }
         Batch batch;
@@ -83,10 +56,9 @@ final class UploadBatcher {
         return result;
     }
 
-    /** A remote leader may be of a release without shared uploads. Journals and stepped commits own whole objects. */
-    private static boolean canShare(ShardRoute route, Request request) {
-        return route.getDestination().isLocal()
-                && request.hasCommit()
+    /** Journals and stepped commits own whole objects. */
+    private static boolean canShare(Request request) {
+        return request.hasCommit()
                 && !request.getCommit().hasTransaction()
                 && !SteppedCommitter.mayNeedSteps(request, /* isUploaded= */ true);
     }

@@ -11,6 +11,7 @@ import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Transport;
+import io.varve.protocol.UploaderHints;
 import io.varve.protocol.runtime.ConcurrencyLimiter;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
@@ -51,8 +52,14 @@ public final class OperationFactory {
         DeadlineQueue deadlines = new DeadlineQueue(environment);
         ShardMap shardMap = new ShardMap(options.endpoints());
         EventLoop eventLoop = environment.newEventLoop();
-        Router router =
-                new Router(shardMap, transport, options.readFallback(), options.clusterId(), deadlines, eventLoop);
+        Router router = new Router(
+                shardMap,
+                new UploaderHints(environment::nanoTime),
+                transport,
+                options.readFallback(),
+                options.clusterId(),
+                deadlines,
+                eventLoop);
         context = new CallContext(
                 options,
                 environment,

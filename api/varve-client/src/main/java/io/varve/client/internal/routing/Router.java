@@ -6,6 +6,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
+import io.varve.protocol.UploaderHints;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetClusterStatus;
@@ -34,9 +35,6 @@ public final class Router {
         }
     }
 
-    /** The receiving node uploads the blocks of a larger request, so it need not be the leader. */
-    private static final int MAX_LEADER_ROUTED_BYTES = 1 << 20;
-
     private static final int BLOCKS_PER_GROUP = 256;
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RECORD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -51,6 +49,7 @@ public final class Router {
     private final EndpointCheck endpointCheck;
     private final NodeState fallbackNode = new NodeState("read fallback");
     private final ShardMap shardMap;
+    private final UploaderSelector uploaders;
     private final DeadlineQueue deadlines;
     private final EventLoop eventLoop;
     private volatile boolean hasConnected;
@@ -58,12 +57,14 @@ public final class Router {
 
     public Router(
             ShardMap shardMap,
+            UploaderHints uploaderHints,
             Transport transport,
             @Nullable RequestHandler readFallback,
             String clusterId,
             DeadlineQueue deadlines,
             EventLoop eventLoop) {
         this.shardMap = shardMap;
+        this.uploaders = new UploaderSelector(shardMap, uploaderHints);
         this.binding = new ClusterBinding(clusterId);
         this.transport = transport;
         this.readFallback = readFallback == null ? null : new ReadFallback(readFallback);
@@ -98,7 +99,13 @@ public final class Router {
 
     /** {@code allowsFallback} is false if the nodes are only busy, because a read from the store costs their hosts more. */
     public Selection selectNode(Request request, @Nullable NodeState failedNode, boolean allowsFallback) {
-        boolean isBulk = request.hasReadBlock() || request.getSerializedSize() > MAX_LEADER_ROUTED_BYTES;
+        NodeState uploader = uploaders.selectUploader(
+                request, node -> node != failedNode && checkUsable(node) && node.isWarm(deadlines.getTimeNanos()));
+        if (uploader != null) {
+            return new Selection(
+                    uploader, ShardMap.UNKNOWN_SHARD, null, uploader.getLatency(Requests.getKind(request), true));
+        }
+        boolean isBulk = request.hasReadBlock() || UploaderSelector.isLarge(request);
         int shard = isBulk ? ShardMap.UNKNOWN_SHARD : shardMap.getShard(request);
         ShardMap.Route route = shardMap.getRoute(shard);
         NodeState leader = route.leader();
@@ -242,6 +249,7 @@ public final class Router {
                 return;
             }
             witnessedPositions.recordResponse(addressed, response);
+            uploaders.recordResponse(request, response);
             if (node != fallbackNode && !(response.hasFailure() && response.equals(Transport.CANCELLED))) {
                 observeResponse(selection, response, sendNanos);
             }

@@ -1,5 +1,7 @@
 package io.varve.client.internal.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.ClusterDescriptor;
@@ -93,6 +95,11 @@ public final class ShardMap {
     Route getRoute(int shard) {
         AtomicReferenceArray<Route> current = routes;
         return shard >= 0 && shard < current.length() ? current.get(shard) : Route.UNKNOWN;
+    }
+
+    /** Returns the node at the non-empty {@code address}, which a response has named. */
+    synchronized NodeState getNode(String address) {
+        return requireNonNull(findOrAddNode(address), "address is empty");
     }
 
     /** Returns whether the next probe should fetch all nodes and shards. */
