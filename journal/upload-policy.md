@@ -1,0 +1,34 @@
+# Who uploads a block
+
+## Problem
+
+Four classes decided whether a block travels in the log: a size limit, a rule for databases that dominate their node, one for those that delay their neighbors, and one for a saturated link.
+None helped a database that is larger than its leader's link. 2,000 commits/s of 64 KiB are 131 MB/s in, and moving shards cannot divide a database.
+A client also sent every commit above 1 MiB to its first endpoint, so equal connection strings sent all of them to one node.
+
+## Decision
+
+**`UploadPolicy.requiresUpload` decides, on the leader.** The receiving node only skips an attempt whose refusal is certain.
+
+| Blocks are uploaded if | Before |
+|---|---|
+| They exceed `--inline-commit-bytes`, or are staged | The same |
+| Their database exceeds the link budget that the node has measured | A fixed 50 MiB/s and 80% of the node's large blocks |
+| Their database would delay the small commits of others | The same |
+| The link is saturated, and has a queue | The same |
+
+The fixed rate guessed at the link. On a fast one it [cost 13 ms of the median and half as much again in requests](shared-uploads.md#measurement), and saved only bytes. Such a database is now inline again.
+
+**The leader names uploaders.** Every 500 ms it compares each database's block bytes, uploaded ones included, with the budget. Above it, each response to that database's commits lists other nodes: spares first, and as few as keep each link half full.
+A client sends its blocks to them in turn. Any node that has seen such a response uploads the blocks that it receives, in batches of 8 ms, and forwards descriptors. That includes the node of an HTTP caller which ignores the list.
+
+This adds no control loop. The budget is placement's measurement, and a list expires 10 s after its last response, so a rate near the budget does not alternate between the paths.
+Safety is unchanged, because any node could already upload for any leader (R14), and a wrong list only costs a hop.
+
+**Large commits go to a node on the client's host,** or else in turn to eight nodes that differ from client to client. Spreading over the listed endpoints was rejected: a worker that lists its own node and two seeds would send two thirds of its bytes to those seeds.
+
+## Limits
+
+- A leader knows its budget only after its link was saturated once. In `BusyDatabaseTest`, with links of 10 MB/s, commits took up to 3.6 s during the first 8 s, and up to 3.5 s for 5 s when a new leader had to measure its own. None failed.
+- Two such databases can choose the same spare.
+- A commit that adds and removes more than two blocks shares no upload, because it may need several decisions.
