@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class PeerRequest(_message.Message):
-    __slots__ = ("receiver_id", "sender_id", "probe", "indirect_probe", "gossip", "standby_update", "prepare_handover", "complete_handover", "get_report", "move_shards", "try_shards")
+    __slots__ = ("receiver_id", "sender_id", "probe", "indirect_probe", "gossip", "standby_update", "prepare_handover", "claim_shards", "complete_handover", "get_report", "move_shards", "try_shards")
     RECEIVER_ID_FIELD_NUMBER: _ClassVar[int]
     SENDER_ID_FIELD_NUMBER: _ClassVar[int]
     PROBE_FIELD_NUMBER: _ClassVar[int]
@@ -16,6 +16,7 @@ class PeerRequest(_message.Message):
     GOSSIP_FIELD_NUMBER: _ClassVar[int]
     STANDBY_UPDATE_FIELD_NUMBER: _ClassVar[int]
     PREPARE_HANDOVER_FIELD_NUMBER: _ClassVar[int]
+    CLAIM_SHARDS_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_HANDOVER_FIELD_NUMBER: _ClassVar[int]
     GET_REPORT_FIELD_NUMBER: _ClassVar[int]
     MOVE_SHARDS_FIELD_NUMBER: _ClassVar[int]
@@ -27,11 +28,12 @@ class PeerRequest(_message.Message):
     gossip: ViewEntries
     standby_update: StandbyUpdate
     prepare_handover: PrepareHandover
+    claim_shards: ClaimShards
     complete_handover: CompleteHandover
     get_report: bool
     move_shards: MoveShards
     try_shards: TryShards
-    def __init__(self, receiver_id: _Optional[str] = ..., sender_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ..., get_report: bool = ..., move_shards: _Optional[_Union[MoveShards, _Mapping]] = ..., try_shards: _Optional[_Union[TryShards, _Mapping]] = ...) -> None: ...
+    def __init__(self, receiver_id: _Optional[str] = ..., sender_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., claim_shards: _Optional[_Union[ClaimShards, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ..., get_report: bool = ..., move_shards: _Optional[_Union[MoveShards, _Mapping]] = ..., try_shards: _Optional[_Union[TryShards, _Mapping]] = ...) -> None: ...
 
 class PeerResponse(_message.Message):
     __slots__ = ("wrong_receiver", "accepted", "entries", "ready_shards", "report")
@@ -194,6 +196,19 @@ class PrepareHandover(_message.Message):
     shards: _containers.RepeatedScalarFieldContainer[int]
     reason: PrepareHandover.Reason
     def __init__(self, shards: _Optional[_Iterable[int]] = ..., reason: _Optional[_Union[PrepareHandover.Reason, str]] = ...) -> None: ...
+
+class ClaimShards(_message.Message):
+    __slots__ = ("shards",)
+    class LedShard(_message.Message):
+        __slots__ = ("shard", "epoch")
+        SHARD_FIELD_NUMBER: _ClassVar[int]
+        EPOCH_FIELD_NUMBER: _ClassVar[int]
+        shard: int
+        epoch: int
+        def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    shards: _containers.RepeatedCompositeFieldContainer[ClaimShards.LedShard]
+    def __init__(self, shards: _Optional[_Iterable[_Union[ClaimShards.LedShard, _Mapping]]] = ...) -> None: ...
 
 class CompleteHandover(_message.Message):
     __slots__ = ("shards",)

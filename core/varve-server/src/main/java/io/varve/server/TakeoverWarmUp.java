@@ -67,6 +67,7 @@ public final class TakeoverWarmUp {
                             .thenCompose(ignored -> commitBlock(first))
                             .thenCompose(ignored -> second.takeOver(leadership.epoch())))
                     .thenCompose(leadership -> commitBlock(second)
+                            .thenCompose(ignored -> third.claimShard(leadership.epoch()))
                             .thenCompose(ignored -> second.stepDown())
                             .thenCompose(endSlot -> third.takeOverReleased(leadership.epoch(), endSlot.orElseThrow())))
                     .thenCompose(ignored -> commitBlock(third));

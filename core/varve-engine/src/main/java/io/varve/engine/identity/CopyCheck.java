@@ -3,7 +3,6 @@ package io.varve.engine.identity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.varve.engine.format.LogExtent;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
@@ -39,7 +38,7 @@ record CopyCheck(StoreClient copy, StoreClient original, String originalUri, int
     CompletableFuture<Void> checkLog() {
         return forEachShard(shard -> readRoot(original, shard)
                         .thenAcceptBoth(readRoot(copy, shard), (expected, copied) -> {
-                            if (!expected.epoch().equals(copied.epoch())
+                            if (!expected.getLatestEpoch().equals(copied.getLatestEpoch())
                                     || !expected.extents().equals(copied.extents())
                                     || !expected.manifest().equals(copied.manifest())
                                     || !Objects.equals(expected.legacyCheckpoint(), copied.legacyCheckpoint())) {
@@ -59,10 +58,8 @@ record CopyCheck(StoreClient copy, StoreClient original, String originalUri, int
     /** Requires the copy to have come as far in each current stream of the original. That also holds after nodes have run on it. */
     CompletableFuture<Void> checkStreamRecords() {
         Set<Long> streamIds = ConcurrentHashMap.newKeySet();
-        return forEachShard(shard -> readRoot(original, shard)
-                        .thenAccept(root -> root.extents().stream()
-                                .map(LogExtent::getStreamId)
-                                .forEach(streamIds::add)))
+        return forEachShard(
+                        shard -> readRoot(original, shard).thenAccept(root -> streamIds.addAll(root.listStreamIds())))
                 .thenCompose(ignored -> CompletableFuture.allOf(
                         streamIds.stream().sorted().map(this::checkStreamRecord).toArray(CompletableFuture<?>[]::new)));
     }

@@ -28,8 +28,7 @@ public final class StoredRoots implements Roots {
                         PARALLEL_READ_COUNT,
                         shard -> new ShardLog(store, shard)
                                 .readRecordedRoot()
-                                .thenAccept(
-                                        root -> root.extents().forEach(extent -> streamIds.add(extent.getStreamId()))),
+                                .thenAccept(root -> streamIds.addAll(root.listStreamIds())),
                         store.getEventLoop()))
                 .thenApply(ignored -> streamIds);
     }

@@ -16,8 +16,10 @@ import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +47,10 @@ public final class LogReplica {
     @Nullable
     CompletableFuture<Void> unusedWalk;
 
-    private final ShardLog log;
+    /** The epochs that this process has tried to name in the root, and has not started. A swap can outlast its attempt (R1). */
+    final Map<EpochId, OwnClaim> ownClaims = new HashMap<>();
+
+    final ShardLog log;
     private final IndexCache indexCache;
     private final MemoryPool memoryPool;
     private final ReplicaMemory memory;
@@ -76,6 +81,16 @@ public final class LogReplica {
     /** Reads the store until the replica holds every section that is durable now. */
     public CompletableFuture<Void> catchUp() {
         return catchUpBarrier.awaitCheck();
+    }
+
+    /** Returns whether a {@link Takeover} may yet start an epoch that an earlier one has claimed. */
+    public boolean hasOwnClaim() {
+        return !ownClaims.isEmpty();
+    }
+
+    /** Records that the root's epoch starts in this process. It must never start again (S20). */
+    public void consumeOwnClaim() {
+        ownClaims.clear();
     }
 
     void forgetWalk(CompletableFuture<Void> walk) {
@@ -237,8 +252,7 @@ public final class LogReplica {
 
     /** Returns the slot after the release of the root's epoch, if the replica has reached one (S3). */
     public OptionalLong findReleasedEnd() {
-        LogSection release = tail.hasRoot() ? tail.findRelease() : null;
-        return release == null ? OptionalLong.empty() : OptionalLong.of(release.getSlot() + 1);
+        return tail.findReleasedEnd();
     }
 
     /** Returns whether the replica has a root, and knows of no missing section. */

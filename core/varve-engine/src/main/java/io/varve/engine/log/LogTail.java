@@ -7,6 +7,7 @@ import io.varve.engine.format.LogSection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -70,6 +71,12 @@ final class LogTail {
         return release != null && release.getEpoch() == getRoot().epoch().number() ? release : null;
     }
 
+    /** Returns the slot after the result of {@link #findRelease}. */
+    OptionalLong findReleasedEnd() {
+        LogSection section = hasRoot() ? findRelease() : null;
+        return section == null ? OptionalLong.empty() : OptionalLong.of(section.getSlot() + 1);
+    }
+
     long getDiscardedPosition() {
         return discardedPosition;
     }
@@ -80,7 +87,11 @@ final class LogTail {
 
     /** Moves to the checkpoint of {@code newRoot}, unless a later revision is known. */
     void adoptRoot(Root newRoot) {
-        if (root == null || root.revision() < newRoot.revision()) {
+        if (root == null
+                || root.revision() < newRoot.revision()
+                || (root.claim() != null
+                        && newRoot.claim() == null
+                        && root.getRootRevision().equals(newRoot.getRootRevision()))) {
             root = newRoot;
             sections.removeIf(section -> section.getEndPosition() <= newRoot.getCheckpoint());
             connectEarlySections();
@@ -104,6 +115,13 @@ final class LogTail {
             root = null;
         }
         adoptRoot(currentRoot);
+    }
+
+    /** Begins the claimed epoch, if {@code endedEpoch} has one (S19). The tail holds all its sections, which are before {@code endSlot}. */
+    void endEpoch(EpochId endedEpoch, long endSlot) {
+        if (getRoot().epoch().equals(endedEpoch) && getRoot().claim() != null) {
+            adoptRoot(getRoot().withEndedEpoch(endSlot, getEndPosition()));
+        }
     }
 
     /** Adds a durable section, in any order and any number of times. */

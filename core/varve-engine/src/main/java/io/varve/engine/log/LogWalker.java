@@ -15,6 +15,7 @@ import io.varve.protocol.runtime.Futures;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Extends a {@link LogTail} from the store (S4). Confined to the shard's event loop. */
 final class LogWalker {
+    private record StreamTail(long slot, boolean isEnd) {}
+
     private final ShardLog log;
     private final Streams streams;
     private final LogTail tail;
@@ -53,11 +56,12 @@ final class LogWalker {
     CompletableFuture<Void> walkToEnd(boolean isStreaming) {
         return awaitFirstRoot().thenCompose(ignored -> {
             Root root = tail.getRoot();
-            // A root that still names the epoch after this call began proves that no successor had written by then.
+            // No successor had written when this call began if a later root has no claim, or the epoch has not ended.
             CompletableFuture<Void> rootRead = refreshRoot();
             return readClosedExtents(root)
                     .thenCompose(closed -> readOpenExtent(root, isStreaming))
-                    .thenCompose(walked -> rootRead)
+                    .thenCompose(end ->
+                            rootRead.thenRun(() -> end.ifPresent(slot -> tail.endEpoch(root.epoch(), slot))))
                     .thenApply(read -> tail.getRoot().epoch().equals(root.epoch()))
                     .exceptionallyCompose(error -> checkOutdated(root, error))
                     .thenCompose(isValid -> isValid ? CompletableFuture.completedFuture(null) : walkToEnd(false));
@@ -88,15 +92,21 @@ final class LogWalker {
         return result;
     }
 
-    private CompletableFuture<Void> readOpenExtent(Root root, boolean isStreaming) {
+    /** Returns the slot before which the epoch of {@code root} has ended, if it has (S3). */
+    private CompletableFuture<OptionalLong> readOpenExtent(Root root, boolean isStreaming) {
         LogExtent extent = root.findOpenExtent();
         if (extent == null || tail.findRelease() != null) {
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(tail.findReleasedEnd());
         }
         long nextSlot = tail.getNextSlot(extent);
-        return callReader(extent, reader -> reader.findTail(nextSlot, isStreaming))
-                .thenCompose(tailSlot -> readExtent(extent, tailSlot))
-                .thenRun(() -> checkReached(extent, tail.getDiscardedPosition()));
+        return callReader(
+                        extent,
+                        reader -> reader.findTail(nextSlot, isStreaming)
+                                .thenApply(slot -> new StreamTail(slot, reader.endsAt(slot))))
+                .thenCompose(streamTail -> readExtent(extent, streamTail.slot()).thenApply(ignored -> {
+                    checkReached(extent, tail.getDiscardedPosition());
+                    return streamTail.isEnd() ? OptionalLong.of(streamTail.slot()) : tail.findReleasedEnd();
+                }));
     }
 
     /** Reads the root and, if it still names the epoch with the number {@code epoch}, the log before the durable {@code endSlot}. */

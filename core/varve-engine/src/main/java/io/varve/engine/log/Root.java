@@ -1,10 +1,13 @@
 package io.varve.engine.log;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.format.LegacyPosition;
 import io.varve.engine.format.LogExtent;
 import io.varve.engine.format.LogSection;
+import io.varve.engine.format.SuccessorClaim;
 import io.varve.engine.stream.StreamLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param legacyCheckpoint where the log starts, if that is in a log of format version 1
  * @param extents the rest of the log after the checkpoint (S2). All but the last are closed
+ * @param claim the next epoch, if it was named before the end of {@code epoch} was known (S19). It may have begun since
  * @param revision increases with each swap, so that no content repeats (R2)
  * @param ancestors the last root of each earlier epoch that the revision record may still name, oldest first (S16)
  * @param token the store's version token of this revision or, before a swap, of the revision that it replaces
@@ -26,6 +30,7 @@ public record Root(
         String leaderAddress,
         @Nullable LegacyPosition legacyCheckpoint,
         List<LogExtent> extents,
+        @Nullable SuccessorClaim claim,
         IndexManifest manifest,
         EpochHistory history,
         long revision,
@@ -38,6 +43,7 @@ public record Root(
             "",
             null,
             List.of(),
+            null,
             IndexManifest.getDefaultInstance(),
             EpochHistory.EMPTY,
             0,
@@ -52,8 +58,21 @@ public record Root(
         return extents.isEmpty() ? 0 : extents.get(0).getFirstPosition();
     }
 
+    /** Returns the claimed epoch, or else the current one. No later epoch can have begun while the store has this root. */
+    public EpochId getLatestEpoch() {
+        return claim == null ? epoch : EpochId.fromMessage(claim.getEpoch());
+    }
+
+    /** Returns the streams that can hold a part of the log after the checkpoint. */
+    public List<Long> listStreamIds() {
+        return Stream.concat(
+                        extents.stream().map(LogExtent::getStreamId),
+                        Stream.ofNullable(claim).map(SuccessorClaim::getStreamId))
+                .toList();
+    }
+
     RootRevision getRootRevision() {
-        return new RootRevision(epoch, revision);
+        return new RootRevision(getLatestEpoch(), revision);
     }
 
     /**
@@ -61,7 +80,8 @@ public record Root(
      * it is dropped from the list only after the revision record has passed it.
      */
     boolean descendsFrom(RootRevision other) {
-        EpochId firstEpoch = ancestors.isEmpty() ? epoch : ancestors.get(0).epoch();
+        EpochId firstEpoch =
+                ancestors.isEmpty() ? getLatestEpoch() : ancestors.get(0).epoch();
         return getRootRevision().includes(other)
                 || (other.epoch().number() < firstEpoch.number() && other.revision() < revision)
                 || ancestors.stream().anyMatch(ancestor -> ancestor.includes(other));
@@ -112,6 +132,7 @@ public record Root(
                 leaderAddress,
                 null,
                 List.of(extent),
+                null,
                 newManifest,
                 history,
                 revision + 1,
@@ -119,32 +140,52 @@ public record Root(
                 token);
     }
 
-    /** Returns the next revision, in which the open extent is closed before {@code endSlot} and {@code next} follows it. */
-    Root withLeader(
-            EpochId newEpoch,
-            String newLeaderId,
-            String newLeaderAddress,
-            long endSlot,
-            LogExtent next,
-            EpochId recordedEpoch) {
+    /** Returns the next revision, in which {@code newClaim} follows the current epoch. */
+    Root withClaim(SuccessorClaim newClaim, EpochId recordedEpoch) {
+        return new Root(
+                epoch,
+                leaderId,
+                leaderAddress,
+                legacyCheckpoint,
+                extents,
+                newClaim,
+                manifest,
+                history,
+                revision + 1,
+                listLineage(recordedEpoch),
+                token);
+    }
+
+    /**
+     * Returns the same revision after the claimed epoch has begun, because the current one ended before {@code endSlot} and at {@code
+     * endPosition}. Every process derives the same log from it, so it need not be stored.
+     */
+    Root withEndedEpoch(long endSlot, long endPosition) {
+        SuccessorClaim next = requireNonNull(claim, "claim");
         List<LogExtent> newExtents = new ArrayList<>(extents);
         if (!newExtents.isEmpty()) {
             LogExtent last = newExtents.remove(newExtents.size() - 1);
-            if (last.getFirstPosition() < next.getFirstPosition()) {
+            if (last.getFirstPosition() < endPosition) {
                 newExtents.add(last.toBuilder().setEndSlot(endSlot).build());
             }
         }
-        newExtents.add(next);
+        newExtents.add(LogExtent.newBuilder()
+                .setEpoch(next.getEpoch().getNumber())
+                .setStreamId(next.getStreamId())
+                .setFirstSlot(next.getFirstSlot())
+                .setFirstPosition(endPosition)
+                .build());
         return new Root(
-                newEpoch,
-                newLeaderId,
-                newLeaderAddress,
+                getLatestEpoch(),
+                next.getLeaderId(),
+                next.getLeaderAddress(),
                 legacyCheckpoint,
                 List.copyOf(newExtents),
+                null,
                 manifest,
-                history.withEpoch(newEpoch, next.getFirstPosition()),
-                revision + 1,
-                listLineage(recordedEpoch),
+                history.withEpoch(getLatestEpoch(), endPosition),
+                revision,
+                ancestors,
                 token);
     }
 
@@ -156,6 +197,7 @@ public record Root(
                 "",
                 null,
                 List.of(extent),
+                null,
                 newManifest,
                 EpochHistory.EMPTY,
                 revision + 1,
@@ -164,13 +206,14 @@ public record Root(
     }
 
     /** Returns the next revision, with the same content. */
-    Root withNextRevision() {
+    public Root withNextRevision() {
         return new Root(
                 epoch,
                 leaderId,
                 leaderAddress,
                 legacyCheckpoint,
                 extents,
+                claim,
                 manifest,
                 history,
                 revision + 1,
@@ -185,6 +228,7 @@ public record Root(
                 leaderAddress,
                 legacyCheckpoint,
                 extents,
+                claim,
                 manifest,
                 history,
                 revision,

@@ -169,6 +169,7 @@ public record ShardLog(StoreClient store, int shard) {
                 message.getLeaderAddress(),
                 message.hasLegacyCheckpoint() ? message.getLegacyCheckpoint() : null,
                 message.getExtentsList(),
+                message.hasClaim() ? message.getClaim() : null,
                 ObjectFormat.parseMessage(key, manifest, IndexManifest.parser()),
                 new EpochHistory(message.getHistoryList()),
                 message.getRevision(),
@@ -189,6 +190,9 @@ public record ShardLog(StoreClient store, int shard) {
                 .setRevision(root.revision())
                 .addAllAncestors(Lists.transform(root.ancestors(), RootRevision::toMessage))
                 .setBodyChecksum(ObjectFormat.computeChecksum(body));
+        if (root.claim() != null) {
+            footer.setClaim(root.claim());
+        }
         if (root.legacyCheckpoint() != null) {
             footer.setLegacyCheckpoint(root.legacyCheckpoint());
         }

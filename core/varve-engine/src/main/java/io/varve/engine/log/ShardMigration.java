@@ -2,6 +2,7 @@ package io.varve.engine.log;
 
 import io.varve.engine.format.LegacyPosition;
 import io.varve.engine.format.LogExtent;
+import io.varve.engine.format.SuccessorClaim;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
@@ -65,15 +66,22 @@ public record ShardMigration(ShardLog log, Streams streams) {
                 .thenApply(stored -> stored.orElseThrow(() -> new MissingObjectException(key)));
     }
 
+    private CompletableFuture<Long> sealStream(long streamId, long firstSlot) {
+        return streams.callReader(
+                streamId,
+                log.store().getEventLoop(),
+                reader ->
+                        reader.findTail(firstSlot, false).thenCompose(tailSlot -> reader.sealStream(tailSlot, false)));
+    }
+
     CompletableFuture<?> sealLog(Root root) {
         LogExtent extent = root.findOpenExtent();
         LegacyPosition legacyStart = root.legacyCheckpoint();
         if (extent != null) {
-            return streams.callReader(
-                    extent.getStreamId(),
-                    log.store().getEventLoop(),
-                    reader -> reader.findTail(extent.getFirstSlot(), false)
-                            .thenCompose(tailSlot -> reader.sealStream(tailSlot, false)));
+            SuccessorClaim claim = root.claim();
+            return CompletableFuture.allOf(
+                    sealStream(extent.getStreamId(), extent.getFirstSlot()),
+                    claim == null ? CompletableFuture.allOf() : sealStream(claim.getStreamId(), claim.getFirstSlot()));
         }
         return legacyStart == null
                 ? CompletableFuture.allOf()

@@ -2,17 +2,31 @@ package io.varve.engine.log;
 
 import io.varve.engine.format.LegacyPosition;
 import io.varve.engine.format.LogExtent;
-import io.varve.engine.format.LogSection;
+import io.varve.engine.format.SuccessorClaim;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.Priority;
 import io.varve.engine.stream.StreamWriter;
 import io.varve.engine.stream.Streams;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt to become a shard's leader: find or force the end of the current epoch, then name the next in the root (S4). */
+/**
+ * One attempt to become a shard's leader. It has two halves, which overlap if the replica is current (journal/early-claim.md):
+ *
+ * <ul>
+ *   <li>The <b>claim</b> names the next epoch in the root, and then in the revision record (S19, S16).
+ *   <li>The <b>end</b> of the current epoch is its leader's release, or a seal and the published end of its stream (S3, S4).
+ * </ul>
+ *
+ * <p>Invariant: an epoch starts only in the process that has claimed it, at most once, and only after the replica holds the whole of
+ * the ended epoch (S20).
+ *
+ * <p>For example, a standby claims epoch 8, but its listing hangs and the attempt times out. Another candidate ends epoch 7, finds
+ * the claim, and reports the standby as the leader. The standby's next attempt finds its own claim, and starts epoch 8.
+ */
 public final class Takeover {
     private static final long MEMORY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -24,9 +38,9 @@ public final class Takeover {
     private final LogTail tail;
     private final LogWalker walker;
     private final Streams streams;
-    private final long suspectedEpoch;
     private final String nodeId;
     private final String nodeAddress;
+    private long suspectedEpoch;
     private @Nullable RevisionRecord revisionRecord;
 
     /** Prepares to replace the leader of epoch number {@code suspectedEpoch}, but no later one. */
@@ -42,27 +56,36 @@ public final class Takeover {
         this.nodeAddress = nodeAddress;
     }
 
-    /** Returns the writer of the new epoch if this node now leads, from the end of the replica and under its root. */
-    public CompletableFuture<Optional<StreamWriter>> run() {
+    /** Returns the claim of the new epoch if this node now leads, from the end of the replica and under its root. */
+    public CompletableFuture<Optional<OwnClaim>> run() {
         replica.takeoverCount++;
-        return start().whenComplete((writer, error) -> replica.takeoverCount--);
+        return start().whenComplete((claim, error) -> replica.takeoverCount--);
     }
 
     /** Like {@link #run}, if the epoch's release is before the durable {@code endSlot}. It never seals (S12). */
-    public CompletableFuture<Optional<StreamWriter>> runAfterRelease(long endSlot) {
+    public CompletableFuture<Optional<OwnClaim>> runAfterRelease(long endSlot) {
         replica.takeoverCount++;
         streams.openWriter().thenCompose(StreamWriter::confirmOpen);
         return (isReleased()
                         ? CompletableFuture.<Void>completedFuture(null)
                         : walker.readEpoch(suspectedEpoch, endSlot))
-                .thenCompose(ignored ->
-                        isReleased() ? endEpoch() : CompletableFuture.completedFuture(Optional.<StreamWriter>empty()))
-                .whenComplete((writer, error) -> replica.takeoverCount--);
+                .thenCompose(ignored -> isReleased() ? endEpoch() : startOwnEpoch())
+                .whenComplete((claim, error) -> replica.takeoverCount--);
     }
 
-    /** Returns the revision record, if this attempt has read it. That spares the new leader a read before its first commit. */
-    public Optional<RevisionRecord> findRevisionRecord() {
-        return Optional.ofNullable(revisionRecord);
+    /** Runs only the claim, if the replica is current. The leader is about to release the epoch, and keeps serving until then. */
+    public CompletableFuture<?> runClaim() {
+        if (!replica.isComplete()
+                || tail.getRoot().epoch().number() != suspectedEpoch
+                || tail.getRoot().findOpenExtent() == null) {
+            return CompletableFuture.allOf();
+        }
+        replica.takeoverCount++;
+        return claimEarly(tail.getRoot().epoch())
+                .thenCompose(ignored -> findOwnClaim(tail.getRoot().getLatestEpoch())
+                        .map(OwnClaim::recordRevision)
+                        .orElseGet(() -> CompletableFuture.completedFuture(false)))
+                .whenComplete((isRecorded, error) -> replica.takeoverCount--);
     }
 
     /** S16: a standby has not read the root, and its swap would succeed on an old copy of the one that it knows. */
@@ -76,7 +99,11 @@ public final class Takeover {
     }
 
     private EpochId getRecordedEpoch() {
-        return findRevisionRecord().map(RevisionRecord::epoch).orElse(EpochId.INITIAL);
+        return Optional.ofNullable(revisionRecord).map(RevisionRecord::epoch).orElse(EpochId.INITIAL);
+    }
+
+    private Optional<OwnClaim> findOwnClaim(EpochId epoch) {
+        return Optional.ofNullable(replica.ownClaims.get(epoch));
     }
 
     private boolean isReleased() {
@@ -85,7 +112,7 @@ public final class Takeover {
                 && tail.getRoot().epoch().number() >= suspectedEpoch;
     }
 
-    private CompletableFuture<Optional<StreamWriter>> start() {
+    private CompletableFuture<Optional<OwnClaim>> start() {
         // While the old epoch ends, a new stream is created, or an idle writer learns of its seal.
         streams.openWriter().thenCompose(StreamWriter::confirmOpen);
         // A seal ends all epochs of its stream. Only the stream of the suspected leader itself is sealed without a
@@ -97,7 +124,7 @@ public final class Takeover {
     }
 
     /** If slow listings make each walk outlast its attempt, only the next attempt can use it. */
-    private CompletableFuture<Optional<StreamWriter>> restart() {
+    private CompletableFuture<Optional<OwnClaim>> restart() {
         CompletableFuture<Void> earlierWalk = replica.unusedWalk;
         CompletableFuture<Void> walk = earlierWalk == null || earlierWalk.isCompletedExceptionally()
                 ? replica.catchUp()
@@ -113,85 +140,150 @@ public final class Takeover {
         });
     }
 
-    private CompletableFuture<Optional<StreamWriter>> endEpoch() {
+    private CompletableFuture<Optional<OwnClaim>> endEpoch() {
         Root root = tail.getRoot();
-        if (root.epoch().number() > suspectedEpoch || log.store().isClosed()) {
-            return CompletableFuture.completedFuture(Optional.empty());
+        if (root.epoch().number() > suspectedEpoch
+                || findOwnClaim(root.epoch()).isPresent()
+                || log.store().isClosed()) {
+            return startOwnEpoch();
         }
         LogExtent extent = root.findOpenExtent();
         LegacyPosition legacyStart = root.legacyCheckpoint();
         if (extent == null) {
-            return legacyStart == null ? publishEpoch(root.epoch(), 0) : sealLegacyLog(root.epoch(), legacyStart);
+            return legacyStart == null ? followEpoch(root.epoch(), 0) : sealLegacyLog(root.epoch(), legacyStart);
         }
         streams.scheduleCollection(extent.getStreamId());
-        LogSection release = tail.findRelease();
-        CompletableFuture<Void> releaseCheck = release == null ? CompletableFuture.allOf() : checkRoot();
+        OptionalLong releasedEnd = tail.findReleasedEnd();
+        boolean isClaimed = root.claim() != null;
+        CompletableFuture<Void> releaseCheck =
+                releasedEnd.isEmpty() || isClaimed ? CompletableFuture.allOf() : checkRoot();
         return walker.readClosedExtents(root)
-                .thenCompose(ignored ->
-                        release == null ? sealExtent(extent) : releaseCheck.thenApply(checked -> release.getSlot() + 1))
-                .thenCompose(endSlot -> publishEpoch(root.epoch(), endSlot));
+                .thenCompose(ignored -> releasedEnd.isEmpty()
+                        ? sealExtent(root.epoch(), extent)
+                        : releaseCheck.thenApply(checked -> releasedEnd.getAsLong()))
+                .thenCompose(endSlot -> followEpoch(root.epoch(), endSlot))
+                .thenCompose(
+                        claim -> claim.isEmpty() && isClaimed && root.epoch().number() < suspectedEpoch
+                                ? restart()
+                                : CompletableFuture.completedFuture(claim));
     }
 
-    private CompletableFuture<Long> sealExtent(LogExtent extent) {
+    /** A claim binds the shard to this node, so a replica that may need a long replay claims only afterwards. */
+    private CompletableFuture<Long> sealExtent(EpochId epoch, LogExtent extent) {
         long nextSlot = tail.getNextSlot(extent);
         boolean isNearEnd = replica.isNearEnd();
         CompletableFuture<Long> sealing = walker.callReader(extent, reader -> reader.sealStream(nextSlot, isNearEnd));
-        // The records are applied while the seals are in flight.
-        replica.getIndex().read(ShardCounter.CLOCK::get);
-        CompletableFuture<Void> rootCheck = checkRoot();
+        CompletableFuture<Void> claim = isNearEnd ? claimEarly(epoch) : checkRoot();
         return sealing.thenCompose(
-                endSlot -> walker.readExtent(extent, endSlot).thenCombine(rootCheck, (read, checked) -> endSlot));
+                endSlot -> walker.readExtent(extent, endSlot).thenCombine(claim, (read, claimed) -> endSlot));
     }
 
-    private CompletableFuture<Optional<StreamWriter>> sealLegacyLog(EpochId endedEpoch, LegacyPosition start) {
+    private CompletableFuture<Optional<OwnClaim>> sealLegacyLog(EpochId endedEpoch, LegacyPosition start) {
         return walker.walkLegacyLog(start, LegacyWalk::sealLog)
-                .thenCompose(walk -> walk.isPresent() ? publishEpoch(endedEpoch, 0) : restart());
+                .thenCompose(walk -> walk.isPresent() ? followEpoch(endedEpoch, 0) : restart());
     }
 
-    /** The tail holds all of {@code endedEpoch}. The new root keeps the checkpoint of the one that it replaces. */
-    private CompletableFuture<Optional<StreamWriter>> publishEpoch(EpochId endedEpoch, long endSlot) {
-        // The checkpoints of this node's other shards make room. After its timeout, the attempt fails at the swap.
-        if (!log.store().isClosed() && !replica.getMemory().tryReserveLeader()) {
-            return CompletableFuture.completedFuture(endedEpoch)
-                    .thenComposeAsync(
-                            epoch -> publishEpoch(epoch, endSlot),
-                            task -> log.store().getEventLoop().schedule(MEMORY_POLL_NANOS, task));
+    /** The records are applied in a later task, and so while the first requests are in flight. */
+    private CompletableFuture<Void> claimEarly(EpochId openEpoch) {
+        CompletableFuture<Void> rootCheck = checkRoot();
+        return CompletableFuture.allOf()
+                .thenComposeAsync(ignored -> readClock(), log.store().getEventLoop())
+                .thenCompose(ignored -> rootCheck)
+                .thenCompose(ignored ->
+                        !log.store().isClosed() && replica.getMemory().tryReserveLeader()
+                                ? swapRoot(openEpoch, OptionalLong.empty())
+                                : CompletableFuture.allOf());
+    }
+
+    /** Claims the next epoch unless some process has, and starts it if this one has. The tail holds all of {@code endedEpoch}. */
+    private CompletableFuture<Optional<OwnClaim>> followEpoch(EpochId endedEpoch, long endSlot) {
+        CompletableFuture<Void> claim = tail.getRoot().getLatestEpoch().equals(endedEpoch)
+                ? reserveMemory()
+                        .thenCompose(ignored -> readClock())
+                        .thenCompose(ignored -> swapRoot(endedEpoch, OptionalLong.of(endSlot)))
+                : CompletableFuture.allOf();
+        return claim.thenCompose(ignored -> {
+            tail.endEpoch(endedEpoch, endSlot);
+            return startOwnEpoch();
+        });
+    }
+
+    /** Returns the claim of the root's epoch, if it is this process's. A migration or a discarded tail leaves something to read. */
+    private CompletableFuture<Optional<OwnClaim>> startOwnEpoch() {
+        if (log.store().isClosed() || findOwnClaim(tail.getRoot().epoch()).isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
         }
-        // A leader cannot start without its clock. Its epoch would never get a checkpoint, so the stream would never be
-        // trimmed.
-        return replica.readState(ShardCounter.CLOCK::get)
-                .thenCompose(ignored -> streams.openWriter())
+        EpochId epoch = tail.getRoot().epoch();
+        // Another candidate has sealed this node's stream since the claim, so that epoch is over before its start.
+        if (findOwnClaim(epoch).orElseThrow().getWriter().hasStopped()) {
+            replica.ownClaims.remove(epoch);
+            suspectedEpoch = epoch.number();
+            return endEpoch();
+        }
+        return reserveMemory()
+                .thenCompose(ignored -> walker.readClosedExtents(tail.getRoot()))
+                .thenApply(ignored -> findOwnClaim(epoch)
+                        .filter(claim -> tail.getRoot().getLatestEpoch().equals(epoch)));
+    }
+
+    /** The checkpoints of this node's other shards make room. The wait ends with the attempt's timeout. */
+    private CompletableFuture<Void> reserveMemory() {
+        return log.store().isClosed() || replica.getMemory().tryReserveLeader()
+                ? CompletableFuture.allOf()
+                : CompletableFuture.allOf()
+                        .thenComposeAsync(
+                                ignored -> reserveMemory(),
+                                task -> log.store().getEventLoop().schedule(MEMORY_POLL_NANOS, task));
+    }
+
+    /** A leader cannot start without its clock. Its epoch would never get a checkpoint, so its stream would never be trimmed. */
+    private CompletableFuture<Long> readClock() {
+        return replica.readState(ShardCounter.CLOCK::get);
+    }
+
+    /** Completes when the root names a successor of {@code predecessor}. The new root keeps the checkpoint of the one that it replaces. */
+    private CompletableFuture<Void> swapRoot(EpochId predecessor, OptionalLong endSlot) {
+        return streams.openWriter()
                 .whenCompleteAsync((writer, error) -> {}, log.store().getEventLoop())
                 .thenCompose(writer -> {
                     Root root = tail.getRoot();
                     // R7: another candidate has won.
-                    if (!root.epoch().equals(endedEpoch)) {
-                        return CompletableFuture.completedFuture(Optional.empty());
+                    if (!root.getLatestEpoch().equals(predecessor)) {
+                        return CompletableFuture.allOf();
                     }
-                    EpochId epoch = new EpochId(
-                            endedEpoch.number() + 1,
-                            log.store().getEnvironment().getRandom().nextLong());
-                    LogExtent extent = LogExtent.newBuilder()
-                            .setEpoch(epoch.number())
-                            .setStreamId(writer.getStreamId())
-                            .setFirstSlot(writer.getDurableSlot())
-                            .setFirstPosition(tail.getEndPosition())
-                            .build();
-                    return log.swapRoot(
-                                    root.withLeader(epoch, nodeId, nodeAddress, endSlot, extent, getRecordedEpoch()),
-                                    replica.isNearEnd() ? Priority.CRITICAL : Priority.FOREGROUND)
-                            .thenCompose(swapped -> swapped.map(CompletableFuture::completedFuture)
-                                    .orElseGet(log::readCurrentRoot))
-                            .thenAccept(tail::adoptRoot)
-                            .thenCompose(ignored -> tail.getRoot().epoch().equals(epoch)
-                                    ? confirmEpoch(epoch, writer)
-                                    : publishEpoch(endedEpoch, endSlot));
+                    Root claimed = root.withClaim(newClaim(predecessor, writer), getRecordedEpoch());
+                    Root next = endSlot.isEmpty()
+                            ? claimed
+                            : claimed.withEndedEpoch(endSlot.getAsLong(), tail.getEndPosition());
+                    OwnClaim claim = new OwnClaim(replica.log, next, writer, revisionRecord);
+                    replica.ownClaims.keySet().removeIf(epoch -> epoch.number() <= predecessor.number());
+                    replica.ownClaims.put(next.getLatestEpoch(), claim);
+                    return log.swapRoot(next, replica.isNearEnd() ? Priority.CRITICAL : Priority.FOREGROUND)
+                            .thenCompose(swapped -> swapped.isPresent()
+                                    ? CompletableFuture.completedFuture(swapped.get())
+                                            .thenAccept(this::adoptStoredRoot)
+                                    : log.readCurrentRoot()
+                                            .thenAccept(this::adoptStoredRoot)
+                                            .thenCompose(ignored -> swapRoot(predecessor, endSlot)));
                 });
     }
 
-    /** Only a migration has anything left to read: the seals that the new epoch must record. */
-    private CompletableFuture<Optional<StreamWriter>> confirmEpoch(EpochId epoch, StreamWriter writer) {
-        return walker.readClosedExtents(tail.getRoot())
-                .thenApply(ignored -> tail.getRoot().epoch().equals(epoch) ? Optional.of(writer) : Optional.empty());
+    /** The revision record is raised at once, beside the end of the previous epoch. */
+    private void adoptStoredRoot(Root stored) {
+        tail.adoptRoot(stored);
+        findOwnClaim(stored.getLatestEpoch()).ifPresent(OwnClaim::recordRevision);
+    }
+
+    private SuccessorClaim newClaim(EpochId predecessor, StreamWriter writer) {
+        EpochId epoch = new EpochId(
+                predecessor.number() + 1,
+                log.store().getEnvironment().getRandom().nextLong());
+        return SuccessorClaim.newBuilder()
+                .setEpoch(epoch.toMessage())
+                .setLeaderId(nodeId)
+                .setLeaderAddress(nodeAddress)
+                .setStreamId(writer.getStreamId())
+                .setFirstSlot(writer.getDurableSlot())
+                .build();
     }
 }

@@ -160,15 +160,17 @@ public final class Sweeper {
         return earlierNames.size() == names.size()
                 ? CompletableFuture.completedFuture(names)
                 : log.readRoot()
-                        .thenApply(stored ->
-                                stored.epoch().equals(checkpoints.getRoot().epoch()) ? names : earlierNames);
+                        .thenApply(stored -> stored.getLatestEpoch()
+                                        .equals(checkpoints.getRoot().epoch())
+                                ? names
+                                : earlierNames);
     }
 
     /** Fails unless a read of the root shows that no later epoch has begun. */
     CompletableFuture<Void> requireOwnRoot() {
         return log.readRoot().thenAccept(stored -> {
-            if (!stored.epoch().equals(checkpoints.getRoot().epoch())) {
-                throw new LeadershipLostException("The root names epoch " + stored.epoch());
+            if (!stored.getLatestEpoch().equals(checkpoints.getRoot().epoch())) {
+                throw new LeadershipLostException("The root names epoch " + stored.getLatestEpoch());
             }
         });
     }

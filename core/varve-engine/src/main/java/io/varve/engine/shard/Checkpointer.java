@@ -29,6 +29,9 @@ final class Checkpointer implements Sweeper.Checkpoints {
 
     private static final int QUIET_INTERVAL_FACTOR = 6;
 
+    /** A handover releases the epoch well within this time after its target's claim. */
+    private static final long CLAIMED_EPOCH_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final Epoch epoch;
     private final IndexWriter indexWriter;
     private final IndexPressure pressure;
@@ -45,18 +48,22 @@ final class Checkpointer implements Sweeper.Checkpoints {
     /** A failed checkpoint can leave its memory table frozen, so no other may follow it. */
     private boolean hasFailed;
 
+    /** Until the next swap, the stored root names the previous leader, and this epoch only as its successor (S19). */
+    private boolean isEarlyClaimStored;
+
     private long recordedRevision;
     private CompletableFuture<Void> revisionWrite = CompletableFuture.completedFuture(null);
 
     /** Random, so that the checkpoints of a stream's shards drift apart. */
     private double intervalFactor;
 
-    Checkpointer(Epoch epoch, IndexWriter indexWriter, IndexPressure pressure, Root root, Duration interval) {
+    Checkpointer(Epoch epoch, IndexWriter indexWriter, IndexPressure pressure, EpochStart start, Duration interval) {
         this.pressure = pressure;
         this.epoch = epoch;
         this.indexWriter = indexWriter;
         this.intervalNanos = interval.toNanos();
-        this.root = root;
+        this.root = start.root();
+        this.isEarlyClaimStored = start.claim().isEarly();
         this.intervalFactor = epoch.getEnvironment().getRandom().nextDouble(0.5, 1);
         this.unsettledManifest = root.manifest();
         // Shards that start together must not checkpoint together.
@@ -72,10 +79,10 @@ final class Checkpointer implements Sweeper.Checkpoints {
         long checkpoint = root.getCheckpoint();
         if (recordedRevision < revision && revisionWrite.isDone()) {
             revisionWrite = RevisionRecord.recordRoot(epoch.getLog(), root, Priority.BACKGROUND)
-                    .thenAccept(isRecorded -> {
-                        if (!isRecorded) {
-                            throw epoch.end(RevisionGate.FOREIGN_RECORD_REASON);
-                        }
+                    .thenCompose(isRecorded -> isRecorded
+                            ? CompletableFuture.allOf()
+                            : endReplacedEpoch(RevisionGate.FOREIGN_RECORD_REASON))
+                    .thenRun(() -> {
                         recordedRevision = revision;
                         epoch.getWriter().recordCheckpoint(checkpoint);
                     });
@@ -107,7 +114,11 @@ final class Checkpointer implements Sweeper.Checkpoints {
         recordRevision();
         long nowNanos = epoch.getEnvironment().nanoTime();
         if (!isRequested && !isDue(nowNanos - lastCheckpointNanos)) {
-            return CompletableFuture.completedFuture(null);
+            if (!isEarlyClaimStored) {
+                return CompletableFuture.completedFuture(null);
+            }
+            lastAttempt = swapRoot(root.withNextRevision());
+            return lastAttempt;
         }
         // This can fail on a damaged segment, so it precedes the freeze, which cannot be undone.
         CompletableFuture<Void> settlement = epoch.getPacker().settleInheritedPacks();
@@ -190,13 +201,36 @@ final class Checkpointer implements Sweeper.Checkpoints {
 
     private CompletableFuture<Void> publishCheckpoint(long position, long slot) {
         unsettledManifest = epoch.getIndex().getManifest();
-        // R7: the token is that of this leader's own last swap, so the root of another epoch is never replaced.
+        return swapRoot(root.withCheckpoint(position, slot, unsettledManifest));
+    }
+
+    /** R7: the token is that of this leader's own last swap, so the root of another epoch is never replaced. */
+    private CompletableFuture<Void> swapRoot(Root next) {
+        return epoch.getLog().swapRoot(next, Priority.UNHEDGED).thenCompose(swapped -> {
+            if (swapped.isEmpty()) {
+                return endReplacedEpoch("another writer swapped the root");
+            }
+            root = swapped.get();
+            isEarlyClaimStored = false;
+            epoch.getListener().onRootSwapped(root);
+            recordRevision();
+            return CompletableFuture.allOf();
+        });
+    }
+
+    /** Ends the epoch, and fails. If a successor has only claimed the shard, a handover first gets the time to release it in order. */
+    private CompletableFuture<Void> endReplacedEpoch(String reason) {
         return epoch.getLog()
-                .swapRoot(root.withCheckpoint(position, slot, unsettledManifest), Priority.UNHEDGED)
-                .thenAccept(swapped -> {
-                    root = swapped.orElseThrow(() -> epoch.end("another writer swapped the root"));
-                    epoch.getListener().onRootSwapped(root);
-                    recordRevision();
-                });
+                .readRoot()
+                .handle((stored, error) ->
+                        error == null && stored.epoch().equals(root.epoch()) && stored.claim() != null)
+                .thenCompose(isClaimed -> CompletableFuture.runAsync(
+                        () -> {
+                            throw epoch.end(reason);
+                        },
+                        task -> epoch.getLog()
+                                .store()
+                                .getEventLoop()
+                                .schedule(isClaimed ? CLAIMED_EPOCH_NANOS : 0, task)));
     }
 }

@@ -96,7 +96,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.savedClockMillis = saved.time().timeMillis();
         this.savedStoppedMillis = saved.time().stoppedMillis();
         this.stepBytes = options.index().getStepBytes();
-        this.writer = new LogWriter(start.stream(), log.shard(), id.number(), start.position(), eventLoop, this);
+        this.writer =
+                new LogWriter(start.claim().getWriter(), log.shard(), id.number(), start.position(), eventLoop, this);
         // Its writes outlast the epoch, so that a successor need not rebuild the last pack after a handover.
         this.packer = new Packer(
                 shardLog, writer, index, start.blocks(), options.index().fileBytes());

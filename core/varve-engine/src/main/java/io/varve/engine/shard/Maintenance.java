@@ -7,7 +7,6 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.index.IndexWriter;
 import io.varve.engine.ledger.RequestLedger;
 import io.varve.engine.log.LeadershipLostException;
-import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.reclaim.DatabaseTasks;
 import io.varve.engine.reclaim.Eraser;
@@ -51,7 +50,7 @@ final class Maintenance {
 
     Maintenance(
             Epoch epoch,
-            Root root,
+            EpochStart start,
             ShardContext context,
             UploadGenerations uploadGenerations,
             RenewalAttempts renewalAttempts,
@@ -59,11 +58,11 @@ final class Maintenance {
         EngineOptions options = context.options();
         this.epoch = epoch;
         this.revisionRecorded = revisionRecorded;
-        this.indexWriter =
-                new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
+        this.indexWriter = new IndexWriter(
+                epoch.getIndex(), ShardLayout.getIndexDirectory(start.root().epoch()), options.index());
         this.pressure = new IndexPressure(epoch, indexWriter, options.index(), context.memoryPool());
         pressure.measureMemoryBacklog();
-        this.checkpointer = new Checkpointer(epoch, indexWriter, pressure, root, options.checkpointInterval());
+        this.checkpointer = new Checkpointer(epoch, indexWriter, pressure, start, options.checkpointInterval());
         Sweeper sweeper = new Sweeper(epoch.getLog(), epoch, checkpointer, options.sweepInterval());
         Duration retention = options.ledgerRetention();
 

@@ -1,10 +1,9 @@
 package io.varve.engine.shard;
 
 import io.varve.engine.flow.AdmissionQueue;
+import io.varve.engine.log.OwnClaim;
 import io.varve.engine.log.RevisionRecord;
-import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLog;
-import io.varve.engine.store.Priority;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
@@ -21,18 +20,16 @@ final class RevisionGate {
 
     private final Epoch epoch;
     private final ShardLog log;
-    private final Root root;
+    private final OwnClaim claim;
     private final CompletableFuture<Void> waitEnded = new CompletableFuture<>();
     private final CompletableFuture<Void> recorded = new CompletableFuture<>();
 
     RevisionGate(Epoch epoch, EpochStart start) {
         this.epoch = epoch;
         this.log = epoch.getLog();
-        this.root = start.root();
+        this.claim = start.claim();
         log.store().getEventLoop().schedule(AdmissionQueue.MAX_WAIT_NANOS, this::close);
-        observeWrite(start.revisionRecord()
-                .map(record -> record.raiseTo(log, root, Priority.CRITICAL))
-                .orElseGet(this::raiseRevision));
+        observeWrite(claim.recordRevision());
     }
 
     boolean isRecorded() {
@@ -59,10 +56,6 @@ final class RevisionGate {
         waitEnded.complete(null);
     }
 
-    private CompletableFuture<Boolean> raiseRevision() {
-        return RevisionRecord.recordRoot(log, root, Priority.CRITICAL);
-    }
-
     private void observeWrite(CompletableFuture<Boolean> write) {
         write.whenComplete((isRecorded, error) -> {
             if (error == null && isRecorded) {
@@ -72,7 +65,7 @@ final class RevisionGate {
                 // The write can complete inside the constructor, before the shard knows its leader.
                 log.store().getEventLoop().execute(() -> epoch.end(FOREIGN_RECORD_REASON));
             } else if (!log.store().isClosed()) {
-                log.store().getEventLoop().schedule(RETRY_DELAY_NANOS, () -> observeWrite(raiseRevision()));
+                log.store().getEventLoop().schedule(RETRY_DELAY_NANOS, () -> observeWrite(claim.recordRevision()));
             }
         });
     }

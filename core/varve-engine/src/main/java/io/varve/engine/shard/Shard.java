@@ -5,16 +5,18 @@ import io.varve.engine.flow.AdmissionQueue;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.format.LogSection;
 import io.varve.engine.format.ReplicationUpdate;
+import io.varve.engine.format.SuccessorClaim;
 import io.varve.engine.log.EpochId;
 import io.varve.engine.log.LegacyWalk;
 import io.varve.engine.log.LogReplica;
+import io.varve.engine.log.OwnClaim;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.Takeover;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.stream.StreamLayout;
-import io.varve.engine.stream.StreamWriter;
+import io.varve.engine.stream.StreamRecord;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
@@ -61,6 +63,10 @@ public final class Shard {
 
     private volatile LeadershipState state = new LeadershipState.Following();
     private volatile boolean isLastLeader;
+
+    /** A time before the swap of each of the replica's own claims. */
+    private ReadLease.Timestamp claimTime;
+
     private long replicaUseCount;
     private boolean isDiscardScheduled;
     private boolean isWarmUpQueued;
@@ -73,6 +79,7 @@ public final class Shard {
         this.queue = new AdmissionQueue(context.store().getEnvironment(), eventLoop, 1);
         this.log = new ShardLog(context.store().newChild(eventLoop), shard);
         this.standbyLease = new ReadLease(context.store().getEnvironment(), ReadLease.STANDBY_DURATION_NANOS);
+        this.claimTime = standbyLease.readClocks();
         this.historyLossReporter =
                 new HistoryLossReporter(shard, context.store().getEnvironment());
         this.replica = new LogReplica(log, context.streams(), context.indexCache(), context.memoryPool());
@@ -125,9 +132,22 @@ public final class Shard {
         }
     }
 
-    /** Reads which leader the root names. */
+    /** Reads which leader the root names. For about a second after a handover, that can still be the previous one (S19). */
     public CompletableFuture<Leadership> readLeadership() {
-        return log.readRoot().thenApply(Shard::describeLeadership);
+        return log.readRoot().thenCompose(this::readLeadership);
+    }
+
+    private CompletableFuture<Leadership> readLeadership(Root root) {
+        SuccessorClaim claim = root.claim();
+        if (claim == null) {
+            return CompletableFuture.completedFuture(describeLeadership(root));
+        }
+        return StreamRecord.readRecord(
+                        log.store(),
+                        root.extents().get(root.extents().size() - 1).getStreamId())
+                .thenApply(record -> record.hasEnded()
+                        ? new Leadership(claim.getEpoch().getNumber(), claim.getLeaderId(), claim.getLeaderAddress())
+                        : describeLeadership(root));
     }
 
     /** Replaces the leader, unless its epoch number is above {@code suspectedEpoch}. Returns the leader afterwards. */
@@ -140,8 +160,34 @@ public final class Shard {
         return takeOver(epoch, takeover -> takeover.runAfterRelease(endSlot));
     }
 
+    /** Names this process as the successor of {@code epoch}, so that {@link #takeOverReleased} needs no store request (S19). */
+    public CompletableFuture<?> claimShard(long epoch) {
+        return callOnLoop(() -> {
+            if (!(state instanceof LeadershipState.Following)) {
+                return CompletableFuture.allOf();
+            }
+            ShardLog claimLog = log.newChild();
+            CompletableFuture<Void> attempt =
+                    CompletableFuture.allOf(newTakeover(claimLog, epoch).runClaim());
+            log.store().limitWriteDuration(attempt, ShardLayout.getRootKey(log.shard()), TAKEOVER_TIMEOUT);
+            return attempt.whenComplete((ignored, error) -> {
+                claimLog.store().close();
+                if (state instanceof LeadershipState.Following) {
+                    replica.getMemory().setLeading(false);
+                }
+            });
+        });
+    }
+
+    private Takeover newTakeover(ShardLog takeoverLog, long epoch) {
+        if (!replica.hasOwnClaim()) {
+            claimTime = standbyLease.readClocks();
+        }
+        return new Takeover(takeoverLog, replica, context.streams(), epoch, context.nodeId(), context.nodeAddress());
+    }
+
     private CompletableFuture<Leadership> takeOver(
-            long epoch, Function<Takeover, CompletableFuture<Optional<StreamWriter>>> runner) {
+            long epoch, Function<Takeover, CompletableFuture<Optional<OwnClaim>>> runner) {
         return callOnLoop(() -> {
             if (state instanceof LeadershipState.Releasing releasing) {
                 return releasing.result().thenCompose(ignored -> takeOver(epoch, runner));
@@ -277,19 +323,16 @@ public final class Shard {
     }
 
     private CompletableFuture<Leadership> startTakeover(
-            long suspectedEpoch, Function<Takeover, CompletableFuture<Optional<StreamWriter>>> runner) {
+            long suspectedEpoch, Function<Takeover, CompletableFuture<Optional<OwnClaim>>> runner) {
         ShardLog takeoverLog = log.newChild();
-        ReadLease.Timestamp startTime = standbyLease.readClocks();
-        Takeover takeover = new Takeover(
-                takeoverLog, replica, context.streams(), suspectedEpoch, context.nodeId(), context.nodeAddress());
-        CompletableFuture<Optional<StreamWriter>> attempt =
-                runner.apply(takeover).copy();
+        CompletableFuture<Optional<OwnClaim>> attempt =
+                runner.apply(newTakeover(takeoverLog, suspectedEpoch)).copy();
         log.store().limitWriteDuration(attempt, ShardLayout.getRootKey(log.shard()), TAKEOVER_TIMEOUT);
         CompletableFuture<Leadership> result = new CompletableFuture<>();
         state = new LeadershipState.TakingOver(result);
         Futures.propagateResult(
-                attempt.thenCompose(stream -> stream.map(writer -> startLeader(writer, startTime, takeover))
-                                .orElseGet(() -> CompletableFuture.completedFuture(null)))
+                attempt.thenCompose(claim ->
+                                claim.map(this::startLeader).orElseGet(() -> CompletableFuture.completedFuture(null)))
                         .thenApply(ignored -> describeLeadership(replica.getRoot()))
                         .whenComplete((leadership, error) -> {
                             takeoverLog.store().close();
@@ -302,8 +345,8 @@ public final class Shard {
         return result;
     }
 
-    private CompletableFuture<Void> startLeader(
-            StreamWriter stream, ReadLease.Timestamp takeoverStart, Takeover takeover) {
+    private CompletableFuture<Void> startLeader(OwnClaim claim) {
+        replica.consumeOwnClaim();
         Root root = replica.getRoot();
         List<LegacyWalk.Seal> seals = replica.getLegacySeals();
         EpochStart start = new EpochStart(
@@ -311,9 +354,8 @@ public final class Shard {
                 replica.getEndPosition(),
                 replica.takeIndex(),
                 replica.getUnsettledBlocks().copy(),
-                stream,
-                takeoverStart,
-                takeover.findRevisionRecord());
+                claim,
+                claimTime);
         start.index().warmCache();
         if (log.shard() == 0) {
             context.streams().scheduleFullCollection();
@@ -324,7 +366,8 @@ public final class Shard {
                     // Without a release, each attempt on a shard with a damaged index would seal the stream of all
                     // others.
                     if (error != null) {
-                        stream.releaseUnusedEpoch(log.shard(), root.epoch().number(), start.position());
+                        claim.getWriter()
+                                .releaseUnusedEpoch(log.shard(), root.epoch().number(), start.position());
                     }
                 })
                 .thenAccept(saved -> {

@@ -156,6 +156,11 @@ public final class StreamReader {
                 : view.startDelay(TimeUnit.SECONDS.toNanos(1)).thenCompose(ignored -> walkToDecidedTail());
     }
 
+    /** Returns whether {@code slot} is known to be the published end. */
+    public boolean endsAt(long slot) {
+        return view.hasEnded() && view.getRecord().endSlot() == slot;
+    }
+
     boolean isIdle() {
         return tailBarrier.isIdle();
     }

@@ -162,7 +162,7 @@ public final class StreamWriter {
         progressListener = listener;
     }
 
-    boolean hasStopped() {
+    public boolean hasStopped() {
         return stopReason != null;
     }
 

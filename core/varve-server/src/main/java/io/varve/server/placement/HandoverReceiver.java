@@ -1,6 +1,7 @@
 package io.varve.server.placement;
 
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.ClaimShards;
 import io.varve.protocol.v1.CompleteHandover;
 import io.varve.protocol.v1.PeerResponse;
 import io.varve.protocol.v1.PrepareHandover;
@@ -34,9 +35,19 @@ record HandoverReceiver(ClusterView view, ControlLoop loop, BooleanSupplier isEl
                 .thenApply(ignored -> isEligible.getAsBoolean() ? response : response.clear());
     }
 
+    /** Claims {@code shards}, which correspond to those of {@code request}. */
+    CompletableFuture<PeerResponse.Builder> claimShards(ClaimShards request, List<ShardController> shards) {
+        return Futures.collectResults(IntStream.range(0, isEligible.getAsBoolean() ? shards.size() : 0)
+                        .mapToObj(index -> shards.get(index)
+                                .claimShard(request.getShards(index).getEpoch()))
+                        .toList())
+                .thenApply(ignored -> PeerResponse.newBuilder());
+    }
+
     /** Takes {@code shards} over, which correspond to those of {@code request}, and reports their leaders. */
     CompletableFuture<PeerResponse.Builder> completeHandover(CompleteHandover request, List<ShardController> shards) {
-        List<CompletableFuture<Void>> takeovers = IntStream.range(0, isEligible.getAsBoolean() ? shards.size() : 0)
+        List<CompletableFuture<Void>> takeovers = IntStream.range(0, shards.size())
+                .filter(index -> isEligible.getAsBoolean() || shards.get(index).isAwaitingRelease())
                 .mapToObj(index -> shards.get(index)
                         .takeOverReleased(
                                 request.getShards(index).getEpoch(),

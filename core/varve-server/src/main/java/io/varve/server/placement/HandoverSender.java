@@ -1,6 +1,7 @@
 package io.varve.server.placement;
 
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.ClaimShards;
 import io.varve.protocol.v1.CompleteHandover;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.PeerRequest;
@@ -25,6 +26,7 @@ final class HandoverSender {
     private static final long INITIAL_BACKOFF_MILLIS = 200;
     private static final long MAX_BACKOFF_MILLIS = 8000;
     private static final long PREPARE_TIMEOUT_MILLIS = 8000;
+    private static final long CLAIM_TIMEOUT_MILLIS = 500;
     private static final long TAKEOVER_TIMEOUT_MILLIS = 2000;
 
     /** Batches are compared by identity. */
@@ -127,7 +129,7 @@ final class HandoverSender {
                     if (readyShards.size() < batch.controllers.size()) {
                         recordFailure(batch);
                     }
-                    releaseShards(
+                    requestClaims(
                             batch,
                             batch.controllers.stream()
                                     .filter(controller ->
@@ -136,13 +138,29 @@ final class HandoverSender {
                 });
     }
 
-    private void releaseShards(Batch batch, List<ShardController> readyControllers) {
+    /** The target writes the roots and the revision records while this node still serves. A claim cannot be undone (S19). */
+    private void requestClaims(Batch batch, List<ShardController> readyControllers) {
         if (readyControllers.isEmpty()) {
             finishBatch(batch);
             return;
         }
         batch.isPrepared = true;
+        ClaimShards.Builder request = ClaimShards.newBuilder();
+        readyControllers.forEach(controller -> request.addShardsBuilder()
+                .setShard(controller.getIndex())
+                .setEpoch(controller.getLeader().getEpoch()));
+        loop.callPeer(
+                batch.target,
+                PeerRequest.newBuilder().setClaimShards(request),
+                CLAIM_TIMEOUT_MILLIS,
+                response -> releaseShards(
+                        batch,
+                        readyControllers.stream()
+                                .filter(ShardController::isLeading)
+                                .toList()));
+    }
 
+    private void releaseShards(Batch batch, List<ShardController> readyControllers) {
         CompleteHandover.Builder request = CompleteHandover.newBuilder();
         List<CompletableFuture<Void>> releases = new ArrayList<>();
         for (ShardController controller : readyControllers) {

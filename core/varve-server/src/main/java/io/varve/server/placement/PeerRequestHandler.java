@@ -1,5 +1,6 @@
 package io.varve.server.placement;
 
+import io.varve.protocol.v1.ClaimShards;
 import io.varve.protocol.v1.CompleteHandover;
 import io.varve.protocol.v1.MoveShards;
 import io.varve.protocol.v1.PeerRequest;
@@ -51,6 +52,7 @@ record PeerRequestHandler(
                 responder.accept(PeerResponse.newBuilder().setAccepted(true));
             }
             case PREPARE_HANDOVER -> prepareHandover(request.getPrepareHandover(), responder);
+            case CLAIM_SHARDS -> claimShards(request.getClaimShards(), responder);
             case COMPLETE_HANDOVER -> completeHandover(request.getCompleteHandover(), responder);
             case GET_REPORT ->
                 loop.execute(() -> responder.accept(PeerResponse.newBuilder().setReport(reporter.createReport())));
@@ -79,6 +81,13 @@ record PeerRequestHandler(
         List<ShardController> shards =
                 request.getShardsList().stream().map(controllers::getController).toList();
         loop.execute(() -> handoverReceiver.prepareHandover(request, shards).thenAccept(responder));
+    }
+
+    private void claimShards(ClaimShards request, Consumer<PeerResponse.Builder> responder) {
+        List<ShardController> shards = request.getShardsList().stream()
+                .map(led -> controllers.getController(led.getShard()))
+                .toList();
+        loop.execute(() -> handoverReceiver.claimShards(request, shards).thenAccept(responder));
     }
 
     private void completeHandover(CompleteHandover request, Consumer<PeerResponse.Builder> responder) {

@@ -32,6 +32,9 @@ final class ShardController {
     /** On a slow link, the target gets the last updates sooner from the store. */
     private static final long LAST_UPDATE_TIMEOUT_MILLIS = 50;
 
+    /** A leader releases its epoch well within this time after it has asked for a claim. */
+    private static final long RELEASE_TIMEOUT_MILLIS = 2000;
+
     private static final long MAX_RETAKE_MILLIS = 3000;
     private static final long LOST_ROOT_INTERVAL_MILLIS = 100;
     private static final long PARTITION_ROOT_INTERVAL_MILLIS = 500;
@@ -71,6 +74,9 @@ final class ShardController {
 
     /** When the takeover from this node's own ended epoch should have succeeded. */
     private long retakeDueMillis = Long.MAX_VALUE;
+
+    /** Until when this node expects the release of an epoch whose successor it has claimed to be. */
+    private long releaseDueMillis;
 
     private ShardStatus countedStatus;
     private long voluntaryStopCountAtTakeover;
@@ -137,7 +143,20 @@ final class ShardController {
     }
 
     boolean isReleased() {
-        return state == LeaderState.NOT_LEADING;
+        return state == LeaderState.NOT_LEADING && !isAwaitingRelease();
+    }
+
+    /** No other node can take a claimed shard without a seal of this node's stream, so even a stopping node takes it. */
+    boolean isAwaitingRelease() {
+        return loop.getUptimeMillis() < releaseDueMillis;
+    }
+
+    /** Prepares the takeover that follows the release of {@code epoch}. The future completes on the control loop. */
+    CompletableFuture<Void> claimShard(long epoch) {
+        releaseDueMillis = loop.getUptimeMillis() + RELEASE_TIMEOUT_MILLIS;
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        loop.awaitResult("claim shard " + index, shard.claimShard(epoch), result -> end.complete(null));
+        return end;
     }
 
     /** A node that cannot take its own shard again has a stalled log too, unless the cause is damage that stops every node. */
@@ -281,6 +300,7 @@ final class ShardController {
             return takeover;
         }
         takeover = new CompletableFuture<>();
+        releaseDueMillis = 0;
         long startMillis = loop.getUptimeMillis();
         if (view.isSelf(leader.getNode())) {
             retakeDueMillis = Math.min(retakeDueMillis, startMillis + MAX_RETAKE_MILLIS);

@@ -106,6 +106,9 @@ final class StoreInvariants implements VirtualStore.Observer {
         if (epochIncrease < 0
                 || (epochIncrease == 0
                         && !footer.getEpoch().equals(previous.footer().getEpoch()))
+                || (epochIncrease == 0
+                        && previous.footer().hasClaim()
+                        && !footer.getClaim().equals(previous.footer().getClaim()))
                 || StreamInvariants.getCheckpoint(footer) < StreamInvariants.getCheckpoint(previous.footer())) {
             trace.addViolation(
                     "ROOT_REGRESSION",

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -37,6 +38,9 @@ final class StreamInvariants {
     private final Map<Integer, RootFooter> roots = new HashMap<>();
     private final Map<ShardEpoch, Long> streamIdsByEpoch = new HashMap<>();
     private final Map<Integer, LogSection> lastSections = new HashMap<>();
+
+    /** The predecessor of each epoch that was claimed before that one's end (S19). */
+    private final Map<ShardEpoch, LogExtent> predecessorsByEpoch = new HashMap<>();
 
     private record ShardEpoch(int shard, long epoch) {}
 
@@ -176,7 +180,8 @@ final class StreamInvariants {
     boolean hasDegradedStream(String uri, ObjectStore zone, boolean mustBeNamed) {
         Stream<TrueStream> candidates = mustBeNamed
                 ? roots.values().stream()
-                        .flatMap(root -> root.getExtentsList().stream())
+                        .flatMap(
+                                root -> Stream.concat(root.getExtentsList().stream(), findClaimedExtent(root).stream()))
                         .map(extent -> getStream(extent.getStreamId()))
                 : streams.values().stream();
         return candidates
@@ -193,26 +198,55 @@ final class StreamInvariants {
         if (root.getEpoch().getNumber() == 0) {
             return;
         }
-        LogExtent extent = root.getExtents(root.getExtentsCount() - 1);
         String description = "The root " + Message.formatProto(root) + " of shard " + shard;
+        LogExtent extent = root.getExtents(root.getExtentsCount() - 1);
+        if (addExtent(description, shard, extent) && previous.getExtentsCount() > 0) {
+            LogExtent closed = findClaimedExtent(previous).orElse(previous.getExtents(previous.getExtentsCount() - 1));
+            long endPosition = getLastSection(shard).getEndPosition();
+            if (checkEnded(description, shard, closed) && extent.getFirstPosition() != endPosition) {
+                trace.addViolation(
+                        "FALSE_EPOCH", description + " does not continue from log position " + endPosition + " (S4)");
+            }
+        }
+        findClaimedExtent(root)
+                .filter(claimed -> addExtent(description, shard, claimed))
+                .ifPresent(claimed -> {
+                    trace.addCount("engine.early_claims", 1);
+                    predecessorsByEpoch.put(new ShardEpoch(shard, claimed.getEpoch()), extent);
+                });
+    }
+
+    private static Optional<LogExtent> findClaimedExtent(RootFooter root) {
+        return Optional.of(root.getClaim())
+                .filter(claim -> root.hasClaim())
+                .map(claim -> LogExtent.newBuilder()
+                        .setEpoch(claim.getEpoch().getNumber())
+                        .setStreamId(claim.getStreamId())
+                        .setFirstSlot(claim.getFirstSlot())
+                        .build());
+    }
+
+    /** Returns whether no root has named the epoch of {@code extent} before. */
+    private boolean addExtent(String description, int shard, LogExtent extent) {
         if (extent.getFirstSlot() > getStream(extent.getStreamId()).firstEmptySlot) {
             trace.addViolation("FALSE_EXTENT", description + " starts an extent after an empty slot (S2)");
         }
-        if (streamIdsByEpoch.putIfAbsent(new ShardEpoch(shard, extent.getEpoch()), extent.getStreamId()) != null
-                || previous.getExtentsCount() == 0) {
-            return;
-        }
-        LogExtent closed = previous.getExtents(previous.getExtentsCount() - 1);
-        LogSection last = lastSections.getOrDefault(shard, LogSection.getDefaultInstance());
+        return streamIdsByEpoch.putIfAbsent(new ShardEpoch(shard, extent.getEpoch()), extent.getStreamId()) == null;
+    }
+
+    private boolean checkEnded(String description, int shard, LogExtent closed) {
+        LogSection last = getLastSection(shard);
         boolean isReleased = last.getIsRelease() && last.getEpoch() == closed.getEpoch();
         trace.addCount("engine.released_epochs", isReleased ? 1 : 0);
-        if (!isReleased && !getStream(closed.getStreamId()).record.hasEndSlot()) {
+        boolean hasEnded = isReleased || getStream(closed.getStreamId()).record.hasEndSlot();
+        if (!hasEnded) {
             trace.addViolation("FALSE_EPOCH", description + " follows an epoch that has not ended (S3)");
-        } else if (extent.getFirstPosition() != last.getEndPosition()) {
-            trace.addViolation(
-                    "FALSE_EPOCH",
-                    description + " does not continue from log position " + last.getEndPosition() + " (S4)");
         }
+        return hasEnded;
+    }
+
+    private LogSection getLastSection(int shard) {
+        return lastSections.getOrDefault(shard, LogSection.getDefaultInstance());
     }
 
     private void checkSlot(StreamLayout.SlotId id, BiConsumer<TrueStream, Long> copyRecorder, Footer footer) {
@@ -240,6 +274,10 @@ final class StreamInvariants {
                         "'" + footer.key() + "' has epoch " + section.getEpoch() + " of shard " + section.getShard()
                                 + ", which no root named (S2)");
             }
+            LogExtent predecessor = predecessorsByEpoch.remove(new ShardEpoch(section.getShard(), section.getEpoch()));
+            if (predecessor != null) {
+                checkEnded("'" + footer.key() + "'", section.getShard(), predecessor);
+            }
             if (Redaction.isRedacted(section)
                     && section.getEndPosition() > getCheckpoint(getRoot(section.getShard()))) {
                 trace.addViolation(
@@ -257,7 +295,23 @@ final class StreamInvariants {
         for (; stream.isInLog(stream.firstEmptySlot); stream.firstEmptySlot++) {
             Objects.requireNonNull(stream.segments.get(stream.firstEmptySlot))
                     .getSectionsList()
-                    .forEach(section -> lastSections.put(section.getShard(), section));
+                    .forEach(this::appendSection);
+        }
+    }
+
+    private void appendSection(LogSection section) {
+        LogSection last = lastSections.put(section.getShard(), section);
+        if (last != null
+                && (last.getEndPosition() != section.getFirstPosition() || last.getEpoch() > section.getEpoch())) {
+            trace.addViolation(
+                    "FALSE_EPOCH",
+                    "Epoch %d of shard %d has a section from log position %d, but epoch %d ended at %d (S20)"
+                            .formatted(
+                                    section.getEpoch(),
+                                    section.getShard(),
+                                    section.getFirstPosition(),
+                                    last.getEpoch(),
+                                    last.getEndPosition()));
         }
     }
 

@@ -55,7 +55,7 @@ final class ListingDelayTest {
 
         scenario.second.connection.releaseRequests();
 
-        assertThat(commits).map(scenario::awaitVersion).containsExactly(4L, 5L, 6L, 7L);
+        assertThat(commits).map(scenario::awaitVersion).containsExactlyInAnyOrder(4L, 5L, 6L, 7L);
         assertThat(commits).allMatch(commit -> commit.join().getQueueDelayMs() == 0);
     }
 

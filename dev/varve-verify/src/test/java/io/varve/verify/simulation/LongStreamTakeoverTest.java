@@ -55,7 +55,7 @@ final class LongStreamTakeoverTest {
     /** The segments that the standby has not received. */
     private static final int UNREPLICATED_COUNT = 10;
 
-    private static final int MAX_ROUND_TRIP_COUNT = 6;
+    private static final int MAX_ROUND_TRIP_COUNT = 4;
 
     private final VirtualEnvironment environment = new VirtualEnvironment(1);
     private final Set<String> logKeys = new HashSet<>();

@@ -20,6 +20,7 @@ public final class MutationDetector {
             SlowKeyScenarioTest.class,
             ZonalLogTest.class,
             LostSegmentTest.class,
+            EarlyClaimTest.class,
             OldCopyTest.class,
             ConcurrentOldRootTest.class,
             RevisionRecordFaultTest.class,

@@ -41,7 +41,8 @@ final class RuleMutations {
                                                 IntStream.rangeClosed(1, 19),
                                                 IntStream.of(30, 33, 34, 37, 40, 42, 43, 44, 53, 60, 61, 62))
                                         .mapToObj(number -> "R" + number),
-                                IntStream.rangeClosed(1, 16).mapToObj(number -> "S" + number))
+                                IntStream.concat(IntStream.rangeClosed(1, 16), IntStream.of(19, 20))
+                                        .mapToObj(number -> "S" + number))
                         .toList());
     }
 
