@@ -86,6 +86,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Column types, validation and schema changes](table-types.md)
 - [How table transactions detect conflicts](table-transactions.md)
 - [Deletion vectors](deletion-vectors.md)
+- [Changed rows and holds](changed-rows.md)
 - [Table work on nodes](table-work-on-nodes.md)
 - [The speed of import and scan](tables-speed.md)
 - [Encoding and fetching columns separately](column-encoding.md)

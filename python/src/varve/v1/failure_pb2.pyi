@@ -45,6 +45,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     SCHEMA_CHANGED: _ClassVar[FailureCode]
     BLOCK_HAS_MARKED_ROWS: _ClassVar[FailureCode]
     ROW_NOT_FOUND: _ClassVar[FailureCode]
+    TOO_MANY_HOLDS: _ClassVar[FailureCode]
     TRANSACTION_NOT_FOUND: _ClassVar[FailureCode]
     TRANSACTION_CLOSED: _ClassVar[FailureCode]
     TRANSACTION_FENCED: _ClassVar[FailureCode]
@@ -102,6 +103,7 @@ RATE_QUOTA_EXCEEDED: FailureCode
 SCHEMA_CHANGED: FailureCode
 BLOCK_HAS_MARKED_ROWS: FailureCode
 ROW_NOT_FOUND: FailureCode
+TOO_MANY_HOLDS: FailureCode
 TRANSACTION_NOT_FOUND: FailureCode
 TRANSACTION_CLOSED: FailureCode
 TRANSACTION_FENCED: FailureCode

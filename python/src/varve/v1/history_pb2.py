@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16varve/v1/history.proto\x12\x08varve.v1\";\n\tCreateTag\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x14\n\x07version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_version\")\n\tDeleteTag\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04\"-\n\x08ListTags\x12\x12\n\nafter_name\x18\x01 \x01(\t\x12\r\n\x05limit\x18\x02 \x01(\r\"B\n\x07TagPage\x12%\n\x04tags\x18\x01 \x03(\x0b\x32\x17.varve.v1.TagDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"f\n\rTagDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x16\n\x0e\x63reate_time_ms\x18\x03 \x01(\x03\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04J\x06\x08\x8c\x01\x10\x8d\x01J\x06\x08\xc0\x02\x10\xc1\x02\"p\n\x07Restore\x12\x14\n\x07version\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x1d\n\x10\x65xpected_version\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x0f\n\x07message\x18\x03 \x01(\tB\n\n\x08_versionB\x13\n\x11_expected_version\"/\n\x05Watch\x12\x15\n\rafter_version\x18\x01 \x01(\x04\x12\x0f\n\x07wait_ms\x18\x02 \x01(\r\"\xc5\x01\n\x0e\x45xpireVersions\x12\x18\n\x0e\x62\x65\x66ore_version\x18\x01 \x01(\x04H\x00\x12\x1c\n\x12kept_version_count\x18\x02 \x01(\x04H\x00\x12\x14\n\nmin_age_ms\x18\x03 \x01(\x04H\x00\x12\x19\n\x0bmax_horizon\x18\x8c\x01 \x01(\x04H\x01\x88\x01\x01\x12\x1d\n\x10observed_version\x18\x37 \x01(\x04H\x02\x88\x01\x01\x42\x06\n\x04ruleB\x0e\n\x0c_max_horizonB\x13\n\x11_observed_version\"w\n\x0f\x45stimateRelease\x12\x16\n\x0e\x62\x65\x66ore_version\x18\x01 \x01(\x04\x12\x0c\n\x04\x64rop\x18\x02 \x01(\x08\x12\x14\n\x0c\x63ontinuation\x18\x03 \x01(\x0c\x12(\n\x06\x65xpiry\x18\x04 \x01(\x0b\x32\x18.varve.v1.ExpireVersions\"\xd0\x01\n\x13ReleaseEstimatePage\x12\x0f\n\x07horizon\x18\x01 \x01(\x04\x12\x15\n\rversion_count\x18\x02 \x01(\x04\x12\x1c\n\x14tagged_version_count\x18\x03 \x01(\x04\x12\x13\n\x0b\x62lock_count\x18\x04 \x01(\x04\x12\x14\n\x0cstored_bytes\x18\x05 \x01(\x04\x12\x14\n\x0c\x63ontinuation\x18\x06 \x01(\x0c\x12\x1d\n\x10observed_version\x18\x37 \x01(\x04H\x00\x88\x01\x01\x42\x13\n\x11_observed_version\"\\\n\nGetErasure\x12\x15\n\rwith_retained\x18\x01 \x01(\x08\x12 \n\x12\x65xpedited_position\x18\xdc\x01 \x01(\x04H\x00\x88\x01\x01\x42\x15\n\x13_expedited_position\"\xd0\x01\n\rErasureStatus\x12\x14\n\x0clog_position\x18\x01 \x01(\x04\x12\x1d\n\x10pending_position\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x38\n\x08retained\x18\x03 \x01(\x0b\x32$.varve.v1.RetainedVersionsDescriptorH\x00\x12\x14\n\nis_dropped\x18\x04 \x01(\x08H\x00\x12\x18\n\x0f\x62locking_tables\x18\x84\x02 \x03(\tB\x0b\n\tremainderB\x13\n\x11_pending_position\"l\n\x1aRetainedVersionsDescriptor\x12\x0f\n\x07horizon\x18\x01 \x01(\x04\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12%\n\x04tags\x18\x03 \x03(\x0b\x32\x17.varve.v1.TagDescriptorB&\n\x14io.varve.protocol.v1B\x0cHistoryProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16varve/v1/history.proto\x12\x08varve.v1\";\n\tCreateTag\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x14\n\x07version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_version\")\n\tDeleteTag\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04\"-\n\x08ListTags\x12\x12\n\nafter_name\x18\x01 \x01(\t\x12\r\n\x05limit\x18\x02 \x01(\r\"B\n\x07TagPage\x12%\n\x04tags\x18\x01 \x03(\x0b\x32\x17.varve.v1.TagDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"f\n\rTagDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x16\n\x0e\x63reate_time_ms\x18\x03 \x01(\x03\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04J\x06\x08\x8c\x01\x10\x8d\x01J\x06\x08\xc0\x02\x10\xc1\x02\"M\n\x07SetHold\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x14\n\x07version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x12\n\nmax_age_ms\x18\x03 \x01(\x04\x42\n\n\x08_version\"\x1a\n\nDeleteHold\x12\x0c\n\x04name\x18\x01 \x01(\t\"\x0b\n\tListHolds\"3\n\x08HoldPage\x12\'\n\x05holds\x18\x01 \x03(\x0b\x32\x18.varve.v1.HoldDescriptor\"E\n\x0eHoldDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x14\n\x0cremaining_ms\x18\x03 \x01(\x04\"p\n\x07Restore\x12\x14\n\x07version\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x1d\n\x10\x65xpected_version\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x0f\n\x07message\x18\x03 \x01(\tB\n\n\x08_versionB\x13\n\x11_expected_version\"/\n\x05Watch\x12\x15\n\rafter_version\x18\x01 \x01(\x04\x12\x0f\n\x07wait_ms\x18\x02 \x01(\r\"\xc5\x01\n\x0e\x45xpireVersions\x12\x18\n\x0e\x62\x65\x66ore_version\x18\x01 \x01(\x04H\x00\x12\x1c\n\x12kept_version_count\x18\x02 \x01(\x04H\x00\x12\x14\n\nmin_age_ms\x18\x03 \x01(\x04H\x00\x12\x19\n\x0bmax_horizon\x18\x8c\x01 \x01(\x04H\x01\x88\x01\x01\x12\x1d\n\x10observed_version\x18\x37 \x01(\x04H\x02\x88\x01\x01\x42\x06\n\x04ruleB\x0e\n\x0c_max_horizonB\x13\n\x11_observed_version\"w\n\x0f\x45stimateRelease\x12\x16\n\x0e\x62\x65\x66ore_version\x18\x01 \x01(\x04\x12\x0c\n\x04\x64rop\x18\x02 \x01(\x08\x12\x14\n\x0c\x63ontinuation\x18\x03 \x01(\x0c\x12(\n\x06\x65xpiry\x18\x04 \x01(\x0b\x32\x18.varve.v1.ExpireVersions\"\xd0\x01\n\x13ReleaseEstimatePage\x12\x0f\n\x07horizon\x18\x01 \x01(\x04\x12\x15\n\rversion_count\x18\x02 \x01(\x04\x12\x1c\n\x14tagged_version_count\x18\x03 \x01(\x04\x12\x13\n\x0b\x62lock_count\x18\x04 \x01(\x04\x12\x14\n\x0cstored_bytes\x18\x05 \x01(\x04\x12\x14\n\x0c\x63ontinuation\x18\x06 \x01(\x0c\x12\x1d\n\x10observed_version\x18\x37 \x01(\x04H\x00\x88\x01\x01\x42\x13\n\x11_observed_version\"\\\n\nGetErasure\x12\x15\n\rwith_retained\x18\x01 \x01(\x08\x12 \n\x12\x65xpedited_position\x18\xdc\x01 \x01(\x04H\x00\x88\x01\x01\x42\x15\n\x13_expedited_position\"\xd0\x01\n\rErasureStatus\x12\x14\n\x0clog_position\x18\x01 \x01(\x04\x12\x1d\n\x10pending_position\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x38\n\x08retained\x18\x03 \x01(\x0b\x32$.varve.v1.RetainedVersionsDescriptorH\x00\x12\x14\n\nis_dropped\x18\x04 \x01(\x08H\x00\x12\x18\n\x0f\x62locking_tables\x18\x84\x02 \x03(\tB\x0b\n\tremainderB\x13\n\x11_pending_position\"l\n\x1aRetainedVersionsDescriptor\x12\x0f\n\x07horizon\x18\x01 \x01(\x04\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12%\n\x04tags\x18\x03 \x03(\x0b\x32\x17.varve.v1.TagDescriptorB&\n\x14io.varve.protocol.v1B\x0cHistoryProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -42,20 +42,30 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_TAGPAGE']._serialized_end=253
   _globals['_TAGDESCRIPTOR']._serialized_start=255
   _globals['_TAGDESCRIPTOR']._serialized_end=357
-  _globals['_RESTORE']._serialized_start=359
-  _globals['_RESTORE']._serialized_end=471
-  _globals['_WATCH']._serialized_start=473
-  _globals['_WATCH']._serialized_end=520
-  _globals['_EXPIREVERSIONS']._serialized_start=523
-  _globals['_EXPIREVERSIONS']._serialized_end=720
-  _globals['_ESTIMATERELEASE']._serialized_start=722
-  _globals['_ESTIMATERELEASE']._serialized_end=841
-  _globals['_RELEASEESTIMATEPAGE']._serialized_start=844
-  _globals['_RELEASEESTIMATEPAGE']._serialized_end=1052
-  _globals['_GETERASURE']._serialized_start=1054
-  _globals['_GETERASURE']._serialized_end=1146
-  _globals['_ERASURESTATUS']._serialized_start=1149
-  _globals['_ERASURESTATUS']._serialized_end=1357
-  _globals['_RETAINEDVERSIONSDESCRIPTOR']._serialized_start=1359
-  _globals['_RETAINEDVERSIONSDESCRIPTOR']._serialized_end=1467
+  _globals['_SETHOLD']._serialized_start=359
+  _globals['_SETHOLD']._serialized_end=436
+  _globals['_DELETEHOLD']._serialized_start=438
+  _globals['_DELETEHOLD']._serialized_end=464
+  _globals['_LISTHOLDS']._serialized_start=466
+  _globals['_LISTHOLDS']._serialized_end=477
+  _globals['_HOLDPAGE']._serialized_start=479
+  _globals['_HOLDPAGE']._serialized_end=530
+  _globals['_HOLDDESCRIPTOR']._serialized_start=532
+  _globals['_HOLDDESCRIPTOR']._serialized_end=601
+  _globals['_RESTORE']._serialized_start=603
+  _globals['_RESTORE']._serialized_end=715
+  _globals['_WATCH']._serialized_start=717
+  _globals['_WATCH']._serialized_end=764
+  _globals['_EXPIREVERSIONS']._serialized_start=767
+  _globals['_EXPIREVERSIONS']._serialized_end=964
+  _globals['_ESTIMATERELEASE']._serialized_start=966
+  _globals['_ESTIMATERELEASE']._serialized_end=1085
+  _globals['_RELEASEESTIMATEPAGE']._serialized_start=1088
+  _globals['_RELEASEESTIMATEPAGE']._serialized_end=1296
+  _globals['_GETERASURE']._serialized_start=1298
+  _globals['_GETERASURE']._serialized_end=1390
+  _globals['_ERASURESTATUS']._serialized_start=1393
+  _globals['_ERASURESTATUS']._serialized_end=1601
+  _globals['_RETAINEDVERSIONSDESCRIPTOR']._serialized_start=1603
+  _globals['_RETAINEDVERSIONSDESCRIPTOR']._serialized_end=1711
 # @@protoc_insertion_point(module_scope)

@@ -49,6 +49,42 @@ class TagDescriptor(_message.Message):
     tag_id: int
     def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., create_time_ms: _Optional[int] = ..., tag_id: _Optional[int] = ...) -> None: ...
 
+class SetHold(_message.Message):
+    __slots__ = ("name", "version", "max_age_ms")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    MAX_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    version: int
+    max_age_ms: int
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., max_age_ms: _Optional[int] = ...) -> None: ...
+
+class DeleteHold(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class ListHolds(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class HoldPage(_message.Message):
+    __slots__ = ("holds",)
+    HOLDS_FIELD_NUMBER: _ClassVar[int]
+    holds: _containers.RepeatedCompositeFieldContainer[HoldDescriptor]
+    def __init__(self, holds: _Optional[_Iterable[_Union[HoldDescriptor, _Mapping]]] = ...) -> None: ...
+
+class HoldDescriptor(_message.Message):
+    __slots__ = ("name", "version", "remaining_ms")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_MS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    version: int
+    remaining_ms: int
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., remaining_ms: _Optional[int] = ...) -> None: ...
+
 class Restore(_message.Message):
     __slots__ = ("version", "expected_version", "message")
     VERSION_FIELD_NUMBER: _ClassVar[int]

@@ -7,16 +7,20 @@ import com.google.common.primitives.UnsignedInts;
 import io.varve.client.internal.call.RunOrigin;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateTag;
+import io.varve.protocol.v1.DeleteHold;
 import io.varve.protocol.v1.DeleteTag;
 import io.varve.protocol.v1.EstimateRelease;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.GetTransaction;
 import io.varve.protocol.v1.ListHistory;
+import io.varve.protocol.v1.ListHolds;
 import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.SetHold;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -306,9 +310,41 @@ public final class Database {
     }
 
     /**
+     * Keeps {@code version} and all later versions from expiring, for {@code maxAge}. An existing hold with {@code name} is moved and renewed.
+     * A hold does not prevent a drop.
+     *
+     * @return {@code version}
+     * @throws VersionExpiredException if {@code version} is below the expiry horizon
+     */
+    public long setHold(String name, long version, Duration maxAge) {
+        return startSetHold(name, version, maxAge).awaitResult();
+    }
+
+    public CompletableFuture<Long> setHoldAsync(String name, long version, Duration maxAge) {
+        return startSetHold(name, version, maxAge).toFuture();
+    }
+
+    /** Ends the hold {@code name}, if it exists. */
+    public void deleteHold(String name) {
+        startMutation(Request.newBuilder().setDeleteHold(DeleteHold.newBuilder().setName(name)), response -> name)
+                .awaitResult();
+    }
+
+    /** Lists the holds that have not ended, in name order. */
+    public List<HoldInfo> listHolds() {
+        return startRead(
+                        Request.newBuilder().setListHolds(ListHolds.getDefaultInstance()),
+                        response -> response.getHoldPage().getHoldsList().stream()
+                                .map(hold -> new HoldInfo(
+                                        hold.getName(), hold.getVersion(), Duration.ofMillis(hold.getRemainingMs())))
+                                .toList())
+                .awaitResult();
+    }
+
+    /**
      * Permanently removes the untagged versions below {@code beforeVersion}. Their blocks are freed in the background.
      *
-     * @return the expiry horizon, which stops at the latest version and at the base version of any open transaction
+     * @return the expiry horizon, which stops at the latest version, at any hold and at the base version of any open transaction
      */
     public long expireVersions(long beforeVersion) {
         return startExpiry(ExpiryRule.beforeVersion(beforeVersion), "").awaitResult();
@@ -491,6 +527,16 @@ public final class Database {
     private static DeleteTag.Builder selectTag(String tag, long tagId) {
         checkArgument(tagId > 0, "tagId is %s; expected the positive id of a tag", tagId);
         return selectTag(tag).setTagId(tagId);
+    }
+
+    private Call<Long> startSetHold(String name, long version, Duration maxAge) {
+        SetHold.Builder hold = SetHold.newBuilder()
+                .setName(name)
+                .setVersion(checkVersion(version))
+                .setMaxAgeMs(maxAge.toMillis());
+        return startMutation(
+                Request.newBuilder().setSetHold(hold),
+                response -> response.getReceipt().getVersion());
     }
 
     private Call<Long> startDeleteTag(DeleteTag.Builder deletion, String requestId) {

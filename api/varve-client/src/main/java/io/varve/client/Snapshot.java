@@ -1,5 +1,7 @@
 package io.varve.client;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.ListBlocks;
@@ -12,11 +14,16 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SnapshotDescriptor;
 import io.varve.protocol.v1.StoredRange;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One immutable version of a database. It is thread-safe and holds no resources. */
 public final class Snapshot {
@@ -117,6 +124,31 @@ public final class Snapshot {
     /** Lists the blocks of {@code table} in id order. */
     public Listing<BlockInfo> listBlocks(String table) {
         return listBlocksFrom(table, 1);
+    }
+
+    /** Lists those of {@code blockIds} that {@code table} has, in id order. It skips the pages between distant ids. */
+    public Iterable<BlockInfo> findBlocks(String table, Collection<Long> blockIds) {
+        NavigableSet<Long> ids = new TreeSet<>(blockIds);
+        return () -> Iterators.concat(new AbstractIterator<Iterator<BlockInfo>>() {
+            private long minId;
+
+            @Override
+            protected @Nullable Iterator<BlockInfo> computeNext() {
+                Long firstId = ids.ceiling(minId);
+                if (firstId == null) {
+                    return endOfData();
+                }
+                List<BlockInfo> page = listBlocksFrom(table, firstId)
+                        .limit(Math.min(Limits.MAX_PAGE_ENTRIES, ids.last() - firstId + 1))
+                        .toList();
+                minId = page.isEmpty()
+                        ? Long.MAX_VALUE
+                        : page.get(page.size() - 1).getId() + 1;
+                return page.stream()
+                        .filter(block -> ids.contains(block.getId()))
+                        .iterator();
+            }
+        });
     }
 
     Listing<BlockInfo> listBlocksFrom(String table, long minBlockId) {

@@ -18,6 +18,7 @@ import io.varve.sql.internal.query.QueryRunner;
 import io.varve.table.RewriteResult;
 import io.varve.table.Table;
 import io.varve.table.TableAppender;
+import io.varve.table.TableChanges;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import io.varve.table.WriteOptions;
@@ -172,6 +173,23 @@ public final class VarveSql {
                     target.file(),
                     path -> scanListener.accept(Exporter.exportQuery(
                             session.awaitSession(), snapshot, sql, target.format(), path, target.keepsExactText())));
+        }
+    }
+
+    /** Passes {@code changes} to {@code consumer} as the result of a query, with the columns {@code _change} and {@code _version} first. */
+    public static void queryChanges(TableChanges changes, boolean parsesNested, RowConsumer consumer) {
+        try (PendingSession session = new PendingSession()) {
+            QueryRunner.queryChanges(session.awaitSession(), changes, parsesNested, consumer::acceptRows);
+        }
+    }
+
+    /** Writes the result of {@link #queryChanges}. */
+    public static void exportChanges(TableChanges changes, ExportTarget target) throws IOException {
+        try (PendingSession session = new PendingSession()) {
+            replaceFile(
+                    target.file(),
+                    path -> Exporter.exportChanges(
+                            session.awaitSession(), changes, target.format(), path, target.keepsExactText()));
         }
     }
 

@@ -31,11 +31,18 @@ public final class RowBlock {
     /** Counts the marked rows too, and has no bounds. */
     private final BlockStatistics statistics;
 
-    /** Stored indexes. */
-    private final BitSet markedRows;
+    /** The stored indexes of the marked rows, and of those that {@link #selectRows} left out. */
+    private final BitSet omittedRows;
+
+    private final int rowCount;
 
     RowBlock(String table, StoredSchema schema, Set<String> scannedNames, BlockSource source) {
-        markedRows = source.getInfo().getMarkedRows();
+        this(table, schema, scannedNames, source, source.getInfo().getMarkedRows());
+    }
+
+    private RowBlock(
+            String table, StoredSchema schema, Set<String> scannedNames, BlockSource source, BitSet omittedRows) {
+        this.omittedRows = omittedRows;
         this.scannedNames = scannedNames;
         this.table = table;
         this.schema = schema;
@@ -43,6 +50,7 @@ public final class RowBlock {
         BlockInfo info = source.getInfo();
         statistics = new BlockStatistics(
                 BlockStatistics.ofBlock(table, info).rowCount() + info.getMarkedRowCount(), Map.of());
+        rowCount = statistics.rowCount() - omittedRows.cardinality();
     }
 
     public BlockInfo getInfo() {
@@ -55,7 +63,14 @@ public final class RowBlock {
     }
 
     public int getRowCount() {
-        return statistics.rowCount() - getInfo().getMarkedRowCount();
+        return rowCount;
+    }
+
+    /** Returns a view of this block with only the rows at {@code indexes}. */
+    RowBlock selectRows(BitSet indexes) {
+        BitSet omitted = RowIndexes.toStored(indexes, omittedRows);
+        omitted.flip(0, statistics.rowCount());
+        return new RowBlock(table, schema, scannedNames, source, omitted);
     }
 
     /**
@@ -140,7 +155,7 @@ public final class RowBlock {
                         loadedColumns,
                         getRowCount(),
                         allocator,
-                        (vector, index) -> readColumn(schema, block, loadedColumns.get(index), vector, markedRows))
+                        (vector, index) -> readColumn(schema, block, loadedColumns.get(index), vector, omittedRows))
                 .getFieldVectors()
                 .iterator();
         List<FieldVector> vectors = new ArrayList<>();

@@ -37,26 +37,6 @@ final class RowSelector {
 
     private @Nullable TableSnapshot table;
 
-    /** A multiset of 12 bytes for each element, because a commit may move millions of selected rows. */
-    private static final class HashCounts {
-        private final long[] sortedHashes;
-        private final int[] counts;
-
-        HashCounts(LongStream hashes) {
-            sortedHashes = hashes.sorted().toArray();
-            counts = new int[sortedHashes.length];
-            for (long hash : sortedHashes) {
-                // Among equal elements, every search finds the same one.
-                counts[Arrays.binarySearch(sortedHashes, hash)]++;
-            }
-        }
-
-        boolean removeHash(long hash) {
-            int index = Arrays.binarySearch(sortedHashes, hash);
-            return index >= 0 && counts[index]-- > 0;
-        }
-    }
-
     RowSelector(Database database, TableEdit edit) {
         this.database = database;
         this.edit = edit;

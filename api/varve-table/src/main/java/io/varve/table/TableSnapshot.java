@@ -105,6 +105,11 @@ public final class TableSnapshot {
         return new TableSnapshot(snapshot, info, schema.withNamesOf(earlier.schema));
     }
 
+    /** Returns a reader of the blocks of an {@code earlier} version of this table, with the schema of this one. */
+    TableSnapshot withSnapshot(Snapshot earlier) {
+        return new TableSnapshot(earlier, info, schema);
+    }
+
     /** Returns this version with other {@code names} for the columns that have those stored columns. */
     TableSnapshot withNames(Map<Column, String> names) {
         return new TableSnapshot(snapshot, info, schema.withNames(names));

@@ -45,7 +45,7 @@ final class UpsertKeys {
     private final KeyHashSet hashes = new KeyHashSet();
     private final Map<String, NavigableSet<byte[]>> sortKeys = new HashMap<>();
     private final List<Integer> sentHashes = new ArrayList<>();
-    private final KeyFilter filter = new KeyFilter();
+    private final KeyBloomFilter filter = new KeyBloomFilter();
     private final @Nullable OrderedRows orderedRows;
     private final TableSchema rowSchema;
     private final TableSchema keySchema;

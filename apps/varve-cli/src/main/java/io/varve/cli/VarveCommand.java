@@ -17,6 +17,7 @@ import io.varve.cli.history.DiffCommand;
 import io.varve.cli.history.ErasureCommand;
 import io.varve.cli.history.ExpireCommand;
 import io.varve.cli.history.HistoryCommand;
+import io.varve.cli.history.HoldCommand;
 import io.varve.cli.history.RestoreCommand;
 import io.varve.cli.history.TagCommand;
 import io.varve.cli.history.WatchCommand;
@@ -27,6 +28,7 @@ import io.varve.cli.outcome.ResolveCommand;
 import io.varve.cli.policy.PolicyCommand;
 import io.varve.cli.policy.UsageCommand;
 import io.varve.cli.store.StoreCommand;
+import io.varve.cli.table.ChangesCommand;
 import io.varve.cli.table.CompactCommand;
 import io.varve.cli.table.DeleteCommand;
 import io.varve.cli.table.ExportCommand;
@@ -75,6 +77,7 @@ public final class VarveCommand implements Invocation.Holder {
             ImportCommand.class,
             ExportCommand.class,
             SqlCommand.class,
+            ChangesCommand.class,
             DeleteCommand.class,
             CompactCommand.class,
             CommitCommand.class,
@@ -82,6 +85,7 @@ public final class VarveCommand implements Invocation.Holder {
             CatCommand.class,
             HistoryCommand.class,
             TagCommand.class,
+            HoldCommand.class,
             OffsetCommand.class,
             DiffCommand.class,
             RestoreCommand.class,

@@ -2,11 +2,15 @@ package io.varve.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.common.collect.PeekingIterator;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Snapshot;
@@ -14,13 +18,16 @@ import io.varve.client.VarveClient;
 import io.varve.client.VersionExpiredException;
 import io.varve.client.VersionInfo;
 import io.varve.sql.VarveSql;
+import io.varve.table.ChangedRows;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.MarkedRows;
 import io.varve.table.RewriteResult;
 import io.varve.table.RowBlock;
 import io.varve.table.Table;
+import io.varve.table.TableChanges;
 import io.varve.table.TableException;
+import io.varve.table.TableResetException;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import io.varve.table.TableTransaction;
@@ -29,8 +36,10 @@ import io.varve.table.WriteOptions;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -52,12 +61,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares a typed table with a plain DuckDB table at every version, while requests and replies are lost and the node restarts.
+ * Compares a typed table and its changed rows with a plain DuckDB table at every version, while requests and replies are lost and the node restarts.
  *
  * <p>A <em>race</em> runs one operation between another's read and its commit. The races of all pairs include these known defects of
  * deletion vectors: a compaction that brings replaced rows back, an upsert whose marks miss a replaced block and so duplicate rows, and
  * a delete and an upsert that miss each other's conflict. Reading the old versions again finds maintenance that changed them.
  */
+@Tag("slow")
 class TableModelTest {
     private static final int ID_COUNT = 6000;
     private static final Column ID = new Column("id", ColumnType.BIGINT);
@@ -99,6 +109,7 @@ class TableModelTest {
     private SplittableRandom random;
     private final NavigableSet<Long> retainedVersions = new TreeSet<>();
     private final NavigableSet<Long> taggedVersions = new TreeSet<>();
+    private final Set<Long> restoreVersions = new HashSet<>();
     private int operationCount;
 
     static LongStream listSeeds() {
@@ -123,7 +134,6 @@ class TableModelTest {
     }
 
     @Test
-    @Tag("slow")
     void everyPairOfOperationsRacesCorrectly() throws SQLException {
         createTable(0);
         for (Operation loser : Operation.values()) {
@@ -203,6 +213,7 @@ class TableModelTest {
             case RESTORE -> {
                 long source = drawRetainedVersion();
                 model.execute("CREATE OR REPLACE TABLE t AS FROM v%d", source);
+                restoreVersions.add(retainedVersions.last() + 1);
                 recordVersion(database.newRestore(source).commit().version());
             }
             case CHANGE_SCHEMA -> changeSchema();
@@ -343,6 +354,46 @@ class TableModelTest {
         model.execute("CREATE TABLE v%d AS FROM t", version);
         retainedVersions.add(version);
         checkVersion(version);
+        if (version > 1) {
+            checkChanges(version - 1, version);
+        }
+    }
+
+    /** Applying the changed rows to the first version must give each later one, or else the read must fail. */
+    private void checkChanges(long fromVersion, long toVersion) {
+        List<Long> versions =
+                LongStream.rangeClosed(fromVersion + 1, toVersion).boxed().toList();
+        if (!retainedVersions.containsAll(versions) || versions.stream().anyMatch(restoreVersions::contains)) {
+            assertThatThrownBy(() -> TableChanges.open(database, "t", fromVersion, toVersion))
+                    .isInstanceOfAny(TableResetException.class, VersionExpiredException.class);
+            return;
+        }
+        // Every version has these columns, and the changes have the name that the last one has in the last version.
+        String query = "SELECT #1, #2, #3, #4 FROM v%d";
+        TableChanges changes = TableChanges.open(database, "t", fromVersion, toVersion);
+        Multiset<String> rows = HashMultiset.create(model.queryRows("%s", query.formatted(fromVersion)));
+        PeekingIterator<ChangedRows> iterator = Iterators.peekingIterator(changes.iterator());
+        for (long version : versions) {
+            Set<String> deleted = new HashSet<>();
+            while (iterator.hasNext() && iterator.peek().version() == version) {
+                ChangedRows changed = iterator.next();
+                for (String row :
+                        readRows(changed.rows(), changes.getSchema().columns().subList(0, 4))) {
+                    // Each written row is unique, so one that is deleted and inserted was only copied.
+                    boolean isValid = changed.kind() == ChangedRows.Kind.DELETE
+                            ? rows.remove(row) && deleted.add(row)
+                            : rows.add(row) && !deleted.contains(row);
+                    assertThat(isValid)
+                            .as("the %s of %s in version %s", changed.kind(), row, version)
+                            .isTrue();
+                }
+            }
+            assertSameRows(
+                    "the changes up to version " + version,
+                    List.copyOf(rows),
+                    model.queryRows("%s", query.formatted(version)));
+        }
+        assertThat(iterator).isExhausted();
     }
 
     private void checkRetainedVersions() {
@@ -359,6 +410,7 @@ class TableModelTest {
                                 .collect(Collectors.joining(",")))
                         .isEqualTo(model.queryRows("%s", query.formatted("v" + version))
                                 .get(0)));
+        checkChanges(Math.min(version, drawRetainedVersion()), version);
     }
 
     private void checkVersion(long version) {

@@ -57,6 +57,8 @@ public final class Limits {
     public static final int MAX_REQUESTS_PER_BATCH = 10_000;
     public static final int DEFAULT_TIMEOUT_MILLIS = 60_000;
     public static final int MAX_TAGS_PER_DATABASE = 10_000;
+    public static final int MAX_HOLDS_PER_DATABASE = 1000;
+    public static final int MAX_HOLD_DAYS = 366;
     public static final int MAX_WATCH_WAIT_MILLIS = 20_000;
     public static final int MAX_CONTINUATION_BYTES = 1024;
     public static final int MAX_PAGE_ENTRIES = 1000;

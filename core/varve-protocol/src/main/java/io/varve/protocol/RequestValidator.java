@@ -14,6 +14,7 @@ import io.varve.protocol.v1.OffsetChange;
 import io.varve.protocol.v1.PolicySettings;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Restore;
+import io.varve.protocol.v1.SetHold;
 import io.varve.protocol.v1.SetPolicy;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TablesUnchanged;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds requests that no leader could accept. The result depends on the request alone, so a violation proves that no
@@ -90,6 +92,9 @@ public final class RequestValidator {
                 validateOptionalName("after_name", request.getListOffsets().getAfterName());
             }
             case DELETE_TAG -> validateName("Tag name", request.getDeleteTag().getName());
+            case SET_HOLD -> validateHold(request.getSetHold());
+            case DELETE_HOLD ->
+                validateName("Hold name", request.getDeleteHold().getName());
             case SET_POLICY -> validatePolicy(request.getSetPolicy());
             case LIST_POLICIES ->
                 validateOptionalName(
@@ -203,6 +208,16 @@ public final class RequestValidator {
         checkArgument(
                 !tag.getName().matches("-?[0-9]+"), "Tag name '%s' could be mistaken for a version", tag.getName());
         checkArgument(tag.hasVersion(), "create_tag has no version");
+    }
+
+    private static void validateHold(SetHold hold) {
+        validateName("Hold name", hold.getName());
+        checkArgument(hold.hasVersion(), "set_hold has no version");
+        checkArgument(
+                hold.getMaxAgeMs() >= 1000 && hold.getMaxAgeMs() <= TimeUnit.DAYS.toMillis(Limits.MAX_HOLD_DAYS),
+                "max_age_ms is %s; expected from 1000 to %s days",
+                hold.getMaxAgeMs(),
+                Limits.MAX_HOLD_DAYS);
     }
 
     private static void validateExpiry(Request request, ExpireVersions expiry) {

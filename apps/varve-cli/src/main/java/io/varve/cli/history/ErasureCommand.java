@@ -6,7 +6,10 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.varve.cli.command.ReadCommand;
 import io.varve.cli.output.Fields;
+import io.varve.client.Database;
 import io.varve.client.Erasure;
+import io.varve.client.HoldInfo;
+import io.varve.client.NotFoundException;
 import io.varve.client.RetainedVersions;
 import io.varve.client.UnavailableException;
 import io.varve.client.VarveClient;
@@ -23,7 +26,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "erasure",
         description =
-                "Shows whether the expired and dropped versions of a database are erased from the object store, or waits until they are. It also names the versions and tags that remain.")
+                "Shows whether the expired and dropped versions of a database are erased from the object store, or waits until they are. It also names the versions, tags and holds that remain.")
 public final class ErasureCommand extends ReadCommand {
     private static final Duration BLOCKAGE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
@@ -39,7 +42,8 @@ public final class ErasureCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        Erasure erasure = client.getDatabase(databaseName).getErasure();
+        Database database = client.getDatabase(databaseName);
+        Erasure erasure = database.getErasure();
         Optional<RetainedVersions> retained = erasure.getRetainedVersions();
         if (waitTimeout != null) {
             awaitErasure(erasure, waitTimeout);
@@ -55,14 +59,18 @@ public final class ErasureCommand extends ReadCommand {
                 .addRows(
                         "retained_tags",
                         retained.map(RetainedVersions::tags).orElse(List.of()),
-                        tag -> new Fields().add("name", tag.name()).add("version", tag.version())));
+                        tag -> new Fields().add("name", tag.name()).add("version", tag.version()))
+                .addRows(
+                        "retained_holds",
+                        retained.isPresent() ? listHolds(database) : List.of(),
+                        HoldCommand::describeHold));
         if (!blockingTables.isEmpty()) {
             getInvocation().printMessage("warning: " + describeBlockage(blockingTables));
         }
         retained.filter(RetainedVersions::hasEarlierVersion)
                 .ifPresent(versions -> getInvocation()
                         .printMessage(
-                                "warning: versions before the latest, %d, are retained and not erased, so rows that were deleted since are still readable. Delete their tags and run 'varve expire' to erase them"
+                                "warning: versions before the latest, %d, are retained and not erased, so rows that were deleted since are still readable. Delete their tags and holds, and run 'varve expire' to erase them"
                                         .formatted(versions.latestVersion())));
     }
 
@@ -101,8 +109,17 @@ public final class ErasureCommand extends ReadCommand {
         }
     }
 
+    private static List<HoldInfo> listHolds(Database database) {
+        try {
+            return database.listHolds();
+        } catch (NotFoundException e) {
+            // It has been dropped since, or has an unfinished restore from a backup.
+            return List.of();
+        }
+    }
+
     private static String describeBlockage(List<String> tables) {
-        return "retained blocks of the tables %s hold rows that upserts replaced, and that only expired versions show. Run 'varve expire --keep-versions 1', which first rewrites those blocks. Tags and open transactions can still retain them"
+        return "retained blocks of the tables %s hold rows that upserts replaced, and that only expired versions show. Run 'varve expire --keep-versions 1', which first rewrites those blocks. Tags, holds and open transactions can still retain them"
                 .formatted(tables);
     }
 

@@ -154,6 +154,18 @@ public enum DatabaseFamily {
         boolean isNeeded(GarbageScan scan, byte[] key, ByteString value) {
             return scan.isVectorNeeded(key);
         }
+    },
+    HOLDS(Family.HOLDS, Removal.DELETED) {
+        @Override
+        boolean isNeeded(GarbageScan scan, byte[] key, ByteString value) {
+            return Holds.HOLDS.parseValue(value).getVersion() >= Retention.getHorizon(scan.getDatabase());
+        }
+
+        @Override
+        @Nullable
+        ByteString exportValue(IndexView view, byte[] key, ByteString value) {
+            return null;
+        }
     };
 
     /** What happens to an entry that no retained version needs. */

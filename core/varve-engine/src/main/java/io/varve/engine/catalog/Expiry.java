@@ -25,7 +25,7 @@ public final class Expiry {
 
     private Expiry() {}
 
-    /** Raises the expiry horizon, at most to the head and to {@code minBaseVersion} of the open transactions. */
+    /** Raises the expiry horizon, at most to the head, to any hold and to {@code minBaseVersion} of the open transactions. */
     public static Response expireVersions(Decision decision, Request request, OptionalLong minBaseVersion) {
         // A policy may already have expired the versions that the caller wants erased.
         ErasureQueue.expediteErasures(decision, request.getDatabase(), decision.getLogPosition());
@@ -43,7 +43,8 @@ public final class Expiry {
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
         long beforeVersion =
                 resolveRule(decision.getView(), decision.getWallTime(), request, request.getExpireVersions());
-        long horizon = computeHorizon(database, beforeVersion, minBaseVersion);
+        long heldVersion = Holds.findMaxHorizon(decision.getView(), name, database, decision.getLeaseTimeMillis());
+        long horizon = computeHorizon(database, Math.min(beforeVersion, heldVersion), minBaseVersion);
         if (horizon > Retention.getHorizon(database)) {
             Databases.putDatabase(decision, name, database.toBuilder().setExpiryHorizon(horizon));
             releaser.accept(decision, name);
@@ -74,8 +75,12 @@ public final class Expiry {
         long beforeVersion = estimate.hasExpiry()
                 ? resolveRule(view, query.getWallTime(), request, rule.build())
                 : estimate.getBeforeVersion();
-        long horizon =
-                estimate.getDrop() ? before.getVersion() + 1 : computeHorizon(before, beforeVersion, minBaseVersion);
+        long horizon = estimate.getDrop()
+                ? before.getVersion() + 1
+                : computeHorizon(
+                        before,
+                        Math.min(beforeVersion, Holds.findMaxHorizon(view, name, before, query.getLeaseTimeMillis())),
+                        minBaseVersion);
         DatabaseEntry after = before.toBuilder()
                 .setExpiryHorizon(horizon)
                 .setDropped(estimate.getDrop())

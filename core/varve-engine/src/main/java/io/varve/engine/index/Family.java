@@ -53,6 +53,8 @@ public enum Family {
     DELETION_VECTORS(53, Access.RANGE),
     /** The databases whose erasure waits for the rewrite of blocks with marked rows. */
     BLOCKED_ERASURES(54, Access.RANGE),
+    /** The named lower limits of the expiry horizon. */
+    HOLDS(55, Access.RANGE),
     /** The policies of this shard's databases, and a copy of the policy of each name prefix. */
     POLICIES(60, Access.RESIDENT),
     /** The key prefixes to sweep, by due time. */

@@ -7,6 +7,7 @@ import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.ErasureQueue;
 import io.varve.engine.catalog.Expiry;
 import io.varve.engine.catalog.History;
+import io.varve.engine.catalog.Holds;
 import io.varve.engine.catalog.Offsets;
 import io.varve.engine.catalog.Policies;
 import io.varve.engine.catalog.Restorer;
@@ -74,6 +75,8 @@ final class Operations {
             case ABORT_TRANSACTION -> Transactions.abortTransaction(decision, request);
             case CREATE_TAG -> Tags.createTag(decision, request);
             case DELETE_TAG -> Tags.deleteTag(decision, request);
+            case SET_HOLD -> Holds.setHold(decision, request);
+            case DELETE_HOLD -> Holds.deleteHold(decision, request);
             case RESTORE -> Restorer.decideRestore(decision, request);
             case EXPIRE_VERSIONS ->
                 Expiry.expireVersions(decision, request, findMinBaseVersion(decision.getView(), request));
@@ -98,6 +101,7 @@ final class Operations {
             case LIST_HISTORY -> History.listHistory(query, request);
             case WATCH -> History.listChanges(query, request);
             case LIST_TAGS -> Tags.listTags(query, request);
+            case LIST_HOLDS -> Holds.listHolds(query, request);
             case LIST_OFFSETS -> Offsets.listOffsets(query, request);
             case GET_ERASURE -> ErasureQueue.getErasure(query, request);
             case ESTIMATE_RELEASE ->

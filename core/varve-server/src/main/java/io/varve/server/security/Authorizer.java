@@ -121,6 +121,9 @@ public final class Authorizer {
             case BEGIN_TRANSACTION, STAGE_BATCH, RENEW_TRANSACTION -> Permission.WRITE;
             case ROLLBACK_TRANSACTION, RESUME_TRANSACTION, ABORT_TRANSACTION -> Permission.WRITE;
             case COMMIT, GET_LOG_POSITION, RESOLVE, CREATE_TAG, RESTORE -> Permission.WRITE;
+            case LIST_HOLDS -> Permission.READ;
+            // The end of a hold expires nothing by itself.
+            case SET_HOLD, DELETE_HOLD -> Permission.WRITE;
             // Deleting a tag can expire its version, and a writer must not be able to destroy history.
             case CREATE_DATABASE, DROP_DATABASE, DELETE_TAG, EXPIRE_VERSIONS -> Permission.ADMIN;
             case COMMIT_ROWS, ENCODE_ROWS -> Permission.WRITE;

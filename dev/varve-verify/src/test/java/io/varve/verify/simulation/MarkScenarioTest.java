@@ -11,6 +11,7 @@ import io.varve.client.NotFoundException;
 import io.varve.client.RejectedException;
 import io.varve.client.Snapshot;
 import io.varve.client.VersionConflictException;
+import io.varve.client.VersionExpiredException;
 import io.varve.protocol.BlockHeader;
 import io.varve.protocol.v1.FailureCode;
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Deletion vectors (R60 to R62), through the client. */
+/** Deletion vectors and holds (R60 to R63), through the client. */
 final class MarkScenarioTest extends ScenarioTestBase {
     private static final byte[] METADATA = ByteBuffer.allocate(BlockHeader.BYTES)
             .putInt(BlockHeader.MARKER)
@@ -95,6 +96,30 @@ final class MarkScenarioTest extends ScenarioTestBase {
 
         assertThat(await(later.isCompleteAsync())).isTrue();
         assertThat(listKeys("pack/")).doesNotContainAnyElementsOf(packs);
+    }
+
+    @Test
+    void holdStopsExpiriesAcrossARestartUntilItsMaximumAge() {
+        appendBlock();
+        await(database.setHoldAsync("consumer", 1, Duration.ofMinutes(1)));
+        appendBlock();
+        appendBlock();
+        restartCluster();
+        cluster.getNodes()
+                .forEach(node -> node.getEnvironment()
+                        .setWallOffsetMillis(Duration.ofMinutes(2).toMillis()));
+        worker.getEnvironment().setWallOffsetMillis(Duration.ofMinutes(2).toMillis());
+
+        assertThat(await(database.expireVersionsAsync(ExpiryRule.keepVersions(1))))
+                .isEqualTo(1);
+        await(database.setHoldAsync("consumer", 2, Duration.ofSeconds(10)));
+        assertThat(await(database.expireVersionsAsync(ExpiryRule.keepVersions(1))))
+                .isEqualTo(2);
+        runSeconds(15);
+        assertThat(await(database.expireVersionsAsync(ExpiryRule.keepVersions(1))))
+                .isEqualTo(3);
+        assertThatThrownBy(() -> await(database.setHoldAsync("consumer", 2, Duration.ofSeconds(10))))
+                .isInstanceOf(VersionExpiredException.class);
     }
 
     private BlockInfo appendBlock() {

@@ -6,6 +6,7 @@ import io.varve.sql.file.FileFormat;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.RowBlock;
+import io.varve.table.TableChanges;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import java.nio.file.Path;
@@ -93,6 +94,19 @@ public final class Exporter {
             SqlSession session, Snapshot snapshot, String sql, FileFormat format, Path file, boolean keepsExactText) {
         session.restrictAccess(file);
         SnapshotViews views = new SnapshotViews(session, snapshot, sql);
+        exportResult(session, sql, format, file, keepsExactText);
+        return views.getScannedBytes();
+    }
+
+    /** Like {@link #exportQuery}, for the rows of {@link ChangeView}. */
+    public static void exportChanges(
+            SqlSession session, TableChanges changes, FileFormat format, Path file, boolean keepsExactText) {
+        session.restrictAccess(file);
+        exportResult(session, ChangeView.createView(session, changes), format, file, keepsExactText);
+    }
+
+    private static void exportResult(
+            SqlSession session, String sql, FileFormat format, Path file, boolean keepsExactText) {
         String query = "FROM query(" + SqlText.quoteString(sql) + ")";
         List<Column> columns = new ArrayList<>();
         List<String> values = new ArrayList<>();
@@ -109,7 +123,6 @@ public final class Exporter {
                 format,
                 file,
                 keepsExactText);
-        return views.getScannedBytes();
     }
 
     /** The sum of integers is a HUGEINT, whose 256-bit Arrow decimal few programs read. A longer value fails the cast. */

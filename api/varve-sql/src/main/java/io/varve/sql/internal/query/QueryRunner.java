@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.AbstractIterator;
 import io.varve.client.Snapshot;
 import io.varve.table.ColumnType;
+import io.varve.table.TableChanges;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -48,6 +49,18 @@ public final class QueryRunner {
             LongConsumer scanListener) {
         session.restrictAccess();
         SnapshotViews views = new SnapshotViews(session, snapshot, sql);
+        streamResult(session, sql, parsesNested, consumer, () -> scanListener.accept(views.getScannedBytes()));
+    }
+
+    /** Like {@link #runQuery}, for the rows of {@link ChangeView}. */
+    public static void queryChanges(
+            SqlSession session, TableChanges changes, boolean parsesNested, ResultConsumer consumer) {
+        session.restrictAccess();
+        streamResult(session, ChangeView.createView(session, changes), parsesNested, consumer, () -> {});
+    }
+
+    private static void streamResult(
+            SqlSession session, String sql, boolean parsesNested, ResultConsumer consumer, Runnable endAction) {
         List<ResultColumn> columns = session.readMetadata(sql, metadata -> {
             List<ResultColumn> described = new ArrayList<>();
             for (int index = 1; index <= metadata.getColumnCount(); index++) {
@@ -69,8 +82,7 @@ public final class QueryRunner {
                 "SELECT %s FROM query(%s) AS result(%s)".formatted(selectList, SqlText.quoteString(sql), aliases),
                 result -> {
                     // A second iterator would take a result that has failed for one that has ended.
-                    Iterator<List<@Nullable Object>> rows =
-                            iterateRows(result, columns, () -> scanListener.accept(views.getScannedBytes()));
+                    Iterator<List<@Nullable Object>> rows = iterateRows(result, columns, endAction);
                     consumer.acceptResult(
                             columns.stream().map(ResultColumn::name).toList(), () -> rows);
                     return true;

@@ -11,18 +11,20 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
  * A Bloom filter of an upsert's keys, with one probe. An upsert of 1,000 random keys tests every key of its table, and this excludes almost all
  * of them without an allocation. With far more keys than {@link #BIT_COUNT} it excludes none. Concurrent lookups are safe.
  */
-final class KeyFilter {
+final class KeyBloomFilter {
     /** 128 KiB stay in a core's cache. */
     private static final int BIT_COUNT = 1 << 20;
 
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-    private final BitSet bits = new BitSet(BIT_COUNT);
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+    private final long[] words = new long[BIT_COUNT / Long.SIZE];
 
     /** Each of {@code arrays} is a key column in which equal values have equal bytes. */
     void addKeys(List<ArrowArray> arrays, int rowCount) {
         for (int hash : hashRows(arrays, rowCount)) {
-            bits.set(hash & (BIT_COUNT - 1));
+            words[(hash & (BIT_COUNT - 1)) >>> 6] |= 1L << hash;
         }
     }
 
@@ -31,7 +33,7 @@ final class KeyFilter {
         int[] hashes = hashRows(arrays, rowCount);
         BitSet rows = new BitSet();
         for (int row = 0; row < rowCount; row++) {
-            if (bits.get(hashes[row] & (BIT_COUNT - 1))) {
+            if ((words[(hashes[row] & (BIT_COUNT - 1)) >>> 6] & (1L << hashes[row])) != 0) {
                 rows.set(row);
             }
         }
@@ -50,6 +52,15 @@ final class KeyFilter {
 
     private static void addColumn(int[] hashes, ArrowArray array) {
         ByteBuffer buffer = array.getValues();
+        if (!array.isVariableWidth() && ArrowTypes.getBitWidth(array.getType()) == Long.SIZE) {
+            // The commonest key. A general hash would be most of the lookup's time.
+            long[] numbers = new long[hashes.length];
+            buffer.asLongBuffer().get(0, numbers);
+            for (int row = 0; row < hashes.length; row++) {
+                hashes[row] = 31 * hashes[row] + (int) ((numbers[row] * GOLDEN_RATIO) >>> 44);
+            }
+            return;
+        }
         byte[] values = new byte[buffer.limit()];
         buffer.get(0, values);
         if (array.isVariableWidth()) {

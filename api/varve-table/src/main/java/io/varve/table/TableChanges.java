@@ -1,0 +1,225 @@
+package io.varve.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
+import io.varve.client.BlockInfo;
+import io.varve.client.ChangeFeed;
+import io.varve.client.Database;
+import io.varve.client.Snapshot;
+import io.varve.client.VersionInfo;
+import io.varve.table.ChangedRows.Kind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * The rows of a typed table that a range of versions inserted and deleted. Applying them in order to the table of the first version gives
+ * that of the last. They have the columns of the last version, and come in version order, with each version's deletes first.
+ *
+ * <p>It reads only the blocks that those versions added, removed or marked. A version's deletes are the rows that it marked, and those of its
+ * removed blocks that its copies lack. A compaction declares that it changes no row, and is skipped. Each iteration reads the blocks
+ * again, and throws {@link io.varve.client.VersionExpiredException} if a version that it needs expires meanwhile. A {@linkplain
+ * Database#setHold hold} prevents that. Thread-safe.
+ */
+public final class TableChanges implements Iterable<ChangedRows> {
+    /** One listing serves consecutive appends of up to this many blocks. */
+    private static final int MAX_BATCH_BLOCK_COUNT = 10_000;
+
+    private final Database database;
+    private final long fromVersion;
+    private final TableSnapshot last;
+
+    /** Each reads the changes of one version, or of consecutive appends. */
+    private final List<Supplier<Iterable<ChangedRows>>> steps = new ArrayList<>();
+
+    private TableChanges(Database database, long fromVersion, TableSnapshot last) {
+        this.database = database;
+        this.fromVersion = fromVersion;
+        this.last = last;
+    }
+
+    /** Like {@link #open(Database, String, long, long)}, up to the latest version. */
+    public static TableChanges open(Database database, String table, long fromVersion) {
+        return open(database, table, fromVersion, database.getSnapshot());
+    }
+
+    /**
+     * Reads the history of the versions after {@code fromVersion}, up to and including {@code toVersion}. The table may be created by one of them.
+     *
+     * @throws TableResetException if one of them restores the database, or truncates or drops the table
+     * @throws io.varve.client.VersionExpiredException if one of them has expired, or one that precedes a deletion
+     */
+    public static TableChanges open(Database database, String table, long fromVersion, long toVersion) {
+        return open(database, table, fromVersion, database.getSnapshot(toVersion));
+    }
+
+    private static TableChanges open(Database database, String table, long fromVersion, Snapshot to) {
+        checkArgument(
+                fromVersion >= 0 && fromVersion <= to.getVersion(),
+                "The first version is %s; expected one from 0 to the last version, %s",
+                fromVersion,
+                to.getVersion());
+        Map<Long, VersionInfo.Change> history = readHistory(database, table, fromVersion, to.getVersion());
+        VersionInfo.Change first = history.get(fromVersion + 1);
+        if (first != null && !isAppend(first) && !first.rowsUnchanged()) {
+            // Fails before any row is returned.
+            database.getSnapshot(fromVersion);
+        }
+        TableChanges changes = new TableChanges(database, fromVersion, TableSnapshot.open(to, table));
+        changes.planSteps(history);
+        return changes;
+    }
+
+    public long getFromVersion() {
+        return fromVersion;
+    }
+
+    /** Returns the last version, which is the first one of the next range. */
+    public long getToVersion() {
+        return last.getVersion();
+    }
+
+    public TableSchema getSchema() {
+        return last.getSchema();
+    }
+
+    @Override
+    public Iterator<ChangedRows> iterator() {
+        return FluentIterable.from(steps)
+                .transformAndConcat(Supplier::get)
+                .filter(changed -> changed.rows().getRowCount() > 0)
+                .iterator();
+    }
+
+    /** A feed fails on an expired version or a dropped database, which a listing would omit. */
+    private static Map<Long, VersionInfo.Change> readHistory(
+            Database database, String table, long fromVersion, long toVersion) {
+        Map<Long, VersionInfo.Change> history = Maps.newLinkedHashMap();
+        ChangeFeed feed = database.watch(fromVersion);
+        for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < toVersion; ) {
+            VersionInfo version = versions.next();
+            if (version.restoredVersion().isPresent()) {
+                throw new TableResetException(
+                        table,
+                        version.version(),
+                        "restored the database to version "
+                                + version.restoredVersion().getAsLong());
+            }
+            for (VersionInfo.Change change : version.changes()) {
+                if (change.table().equals(table)) {
+                    if (change.dropped() || (change.truncated() && !change.created())) {
+                        throw new TableResetException(
+                                table, version.version(), (change.dropped() ? "dropped" : "truncated") + " the table");
+                    }
+                    history.put(version.version(), change);
+                }
+            }
+        }
+        return history;
+    }
+
+    private static boolean isAppend(VersionInfo.Change change) {
+        return change.removedBlockIds().isEmpty() && change.markedBlockIds().isEmpty();
+    }
+
+    private void planSteps(Map<Long, VersionInfo.Change> history) {
+        List<Long> appendedIds = new ArrayList<>();
+        long appendVersion = fromVersion;
+        for (Map.Entry<Long, VersionInfo.Change> entry : history.entrySet()) {
+            VersionInfo.Change change = entry.getValue();
+            if (!isAppend(change) || appendedIds.size() >= MAX_BATCH_BLOCK_COUNT) {
+                addAppends(appendVersion, appendedIds);
+            }
+            if (isAppend(change)) {
+                appendedIds.addAll(listAddedIds(change, 0, change.addedBlockCount()));
+                appendVersion = entry.getKey();
+            } else if (!change.rowsUnchanged()) {
+                steps.add(() -> readVersion(entry.getKey(), change));
+            }
+        }
+        addAppends(appendVersion, appendedIds);
+    }
+
+    /** No version up to {@code version} has changed those blocks. It clears {@code blockIds}. */
+    private void addAppends(long version, List<Long> blockIds) {
+        List<Long> batch = List.copyOf(blockIds);
+        blockIds.clear();
+        if (!batch.isEmpty()) {
+            steps.add(() -> Iterables.transform(
+                    readBlocks(database.getSnapshot(version), batch),
+                    block -> new ChangedRows(block.getInfo().getAddedVersion(), Kind.INSERT, block)));
+        }
+    }
+
+    private Iterable<ChangedRows> readVersion(long version, VersionInfo.Change change) {
+        Snapshot before = database.getSnapshot(version - 1);
+        Snapshot after = database.getSnapshot(version);
+        int newCount = change.removedBlockIds().isEmpty() ? change.addedBlockCount() : change.insertedBlockCount();
+        Iterable<RowBlock> copies = readBlocks(after, listAddedIds(change, newCount, change.addedBlockCount()));
+        // Any client may replace blocks, so only the values tell which rows are copies. Equal rows are interchangeable.
+        RowHashes hashes = new RowHashes();
+        LongStream.Builder copiedHashes = LongStream.builder();
+        copies.forEach(block ->
+                hashes.hashRows(block, selectAllRows(block), (hash, index) -> copiedHashes.add(hash.getAsLong())));
+        HashCounts unmatched = new HashCounts(copiedHashes.build());
+        Iterable<RowBlock> deleted = Iterables.concat(
+                readMarkedRows(before, after, change.markedBlockIds()),
+                Iterables.transform(
+                        readBlocks(before, change.removedBlockIds()),
+                        block -> unmatched.isEmpty()
+                                ? block
+                                : selectRows(block, hashes, hash -> !unmatched.removeHash(hash))));
+        // This iteration starts after that of the removed blocks.
+        Iterable<RowBlock> inserted = () -> Iterators.concat(
+                readBlocks(after, listAddedIds(change, 0, newCount)).iterator(),
+                Iterators.transform(
+                        (unmatched.isEmpty() ? List.<RowBlock>of() : copies).iterator(),
+                        block -> selectRows(block, hashes, unmatched::removeHash)));
+        return Iterables.concat(
+                Iterables.transform(deleted, block -> new ChangedRows(version, Kind.DELETE, block)),
+                Iterables.transform(inserted, block -> new ChangedRows(version, Kind.INSERT, block)));
+    }
+
+    private Iterable<RowBlock> readMarkedRows(Snapshot before, Snapshot after, List<Long> blockIds) {
+        Map<Long, BlockInfo> marked = Maps.uniqueIndex(after.findBlocks(last.getName(), blockIds), BlockInfo::getId);
+        return Iterables.transform(
+                readBlocks(before, blockIds),
+                block -> block.selectRows(RowIndexes.toVisible(
+                        requireNonNull(marked.get(block.getInfo().getId())).getMarkedRows(),
+                        block.getInfo().getMarkedRows())));
+    }
+
+    /** Stored names keep their meaning until a reset, so the last version's schema reads the blocks of all earlier ones. */
+    private Iterable<RowBlock> readBlocks(Snapshot snapshot, Collection<Long> blockIds) {
+        return last.withSnapshot(snapshot).readBlocks(snapshot.findBlocks(last.getName(), blockIds));
+    }
+
+    private static Collection<Long> listAddedIds(VersionInfo.Change change, int startIndex, int endIndex) {
+        return ContiguousSet.closedOpen(change.firstBlockId() + startIndex, change.firstBlockId() + endIndex);
+    }
+
+    private static RowBlock selectRows(RowBlock block, RowHashes hashes, LongPredicate isSelected) {
+        BitSet selected = new BitSet();
+        hashes.hashRows(
+                block, selectAllRows(block), (hash, index) -> selected.set(index, isSelected.test(hash.getAsLong())));
+        return block.selectRows(selected);
+    }
+
+    private static BitSet selectAllRows(RowBlock block) {
+        BitSet rows = new BitSet();
+        rows.set(0, block.getRowCount());
+        return rows;
+    }
+}
