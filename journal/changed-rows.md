@@ -7,14 +7,15 @@ could not be told from a compaction: both remove blocks and add others. Equal ro
 
 ## The decision
 
-The changes are derived from manifests and [deletion vectors](deletion-vectors.md). Nothing is stored for them, and rows have no ids.
+The changes are derived from manifests and [deletion vectors](deletion-vectors.md). No row is stored for them, and rows have no ids.
 
 | A version has | Its changes |
 |---|---|
 | Only added blocks | All their rows are inserts. One listing serves consecutive appends |
 | Marked blocks | The difference of each block's vector from the previous version's gives the deletes |
 | `rows_unchanged` | None, and no block is read. Every compaction sets it, also when its copies inherit marks |
-| Removed blocks | The multiset difference between their rows and those of the copies, by 64-bit hashes with a random seed. Compactions of earlier releases take this path, and give no row |
+| `deleted_rows` | Those rows of its removed blocks. A transaction declares them if they are at most 50,000 |
+| Other removed blocks | The multiset difference between their rows and those of the copies, by 64-bit hashes with a random seed. Compactions of earlier releases take this path, and give no row |
 
 Old blocks are read with the schema of the last version. That is sound because a stored name keeps its meaning until a restore, a truncation or a drop, and each of those fails the read.
 The history is read first, with a feed and not a listing, because a listing omits expired versions and continues into a new database of the same name.
@@ -23,7 +24,7 @@ The history is read first, with a feed and not a listing, because a listing omit
 |---|---|
 | Store the changed rows with each commit, as Delta does | Each write pays for a consumer that may not exist, and erasure gets a second copy to remove |
 | A `reset` row in the output, for a restore | A consumer that filters on `insert` and `delete` would skip it. An error cannot be skipped |
-| Record the indexes of a delete's rows with its removed blocks | It would save reading the copies, which is half of that path's bytes, but the removed blocks must be read anyway. Not built |
+| Always compare the removed rows with the copies | It was built first, on the guess that a declaration would only halve the bytes. But hashing the 6.6 million rows of both sides took 32 CPU seconds for a delete of 106 orders, twice the delete's own |
 
 So the cost follows the blocks that a version touched, and not the table. It does not follow the rows: the 1,000 deletes of a scattered upsert lie in most blocks of the table, and each of those is read.
 

@@ -189,7 +189,7 @@ class Manifest(_message.Message):
     def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., message: _Optional[str] = ..., tables: _Optional[_Iterable[_Union[TableDelta, _Mapping]]] = ..., log_position: _Optional[int] = ..., restored_version: _Optional[int] = ..., max_commit_time_ms: _Optional[int] = ...) -> None: ...
 
 class TableDelta(_message.Message):
-    __slots__ = ("table", "first_block_id", "added_block_count", "removed_block_ids", "created", "truncated", "dropped", "metadata_changed", "inserted_block_count", "marked_block_ids", "marked_row_count", "rows_unchanged")
+    __slots__ = ("table", "first_block_id", "added_block_count", "removed_block_ids", "created", "truncated", "dropped", "metadata_changed", "inserted_block_count", "marked_block_ids", "marked_row_count", "rows_unchanged", "deleted_rows")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     FIRST_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     ADDED_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -202,6 +202,7 @@ class TableDelta(_message.Message):
     MARKED_BLOCK_IDS_FIELD_NUMBER: _ClassVar[int]
     MARKED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     ROWS_UNCHANGED_FIELD_NUMBER: _ClassVar[int]
+    DELETED_ROWS_FIELD_NUMBER: _ClassVar[int]
     table: str
     first_block_id: int
     added_block_count: int
@@ -214,7 +215,8 @@ class TableDelta(_message.Message):
     marked_block_ids: _containers.RepeatedScalarFieldContainer[int]
     marked_row_count: int
     rows_unchanged: bool
-    def __init__(self, table: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., created: bool = ..., truncated: bool = ..., dropped: bool = ..., metadata_changed: bool = ..., inserted_block_count: _Optional[int] = ..., marked_block_ids: _Optional[_Iterable[int]] = ..., marked_row_count: _Optional[int] = ..., rows_unchanged: bool = ...) -> None: ...
+    deleted_rows: _containers.RepeatedCompositeFieldContainer[_commit_pb2.RowMarks]
+    def __init__(self, table: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., created: bool = ..., truncated: bool = ..., dropped: bool = ..., metadata_changed: bool = ..., inserted_block_count: _Optional[int] = ..., marked_block_ids: _Optional[_Iterable[int]] = ..., marked_row_count: _Optional[int] = ..., rows_unchanged: bool = ..., deleted_rows: _Optional[_Iterable[_Union[_commit_pb2.RowMarks, _Mapping]]] = ...) -> None: ...
 
 class ListDatabases(_message.Message):
     __slots__ = ("shard", "after_database", "limit", "with_usage", "only_auto_compacted", "prefix", "scope")

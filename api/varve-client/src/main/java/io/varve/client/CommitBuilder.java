@@ -95,6 +95,15 @@ public final class CommitBuilder {
         return this;
     }
 
+    /**
+     * Declares the stored {@code rows} of a removed block that the commit's copies lack. Call it for all such blocks of {@code table} or for
+     * none: it also declares that the copies hold all other rows, so that a reader of changes need not compare them.
+     */
+    public CommitBuilder declareDeletedRows(String table, long blockId, BitSet rows) {
+        rows.stream().forEach(getChange(table).addDeletedRowsBuilder().setBlockId(blockId)::addRows);
+        return this;
+    }
+
     /** Replaces the opaque metadata of {@code table}. */
     public CommitBuilder setTableMetadata(String table, byte[] metadata) {
         getChange(table).setMetadata(ByteString.copyFrom(metadata)).clearMetadataRequired();

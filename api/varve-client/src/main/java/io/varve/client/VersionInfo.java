@@ -1,9 +1,12 @@
 package io.varve.client;
 
+import com.google.common.collect.ImmutableMap;
 import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.RowMarks;
 import io.varve.protocol.v1.TableDelta;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -25,6 +28,7 @@ public record VersionInfo(
      * @param insertedBlockCount see {@link CommitBuilder#declareInsertion}
      * @param markedBlockIds the earlier blocks in which the version {@linkplain CommitBuilder#markRows marked} rows
      * @param rowsUnchanged see {@link CommitBuilder#declareRowsUnchanged}
+     * @param deletedRows by block id; see {@link CommitBuilder#declareDeletedRows}
      */
     public record Change(
             String table,
@@ -38,7 +42,8 @@ public record VersionInfo(
             int insertedBlockCount,
             List<Long> markedBlockIds,
             int markedRowCount,
-            boolean rowsUnchanged) {
+            boolean rowsUnchanged,
+            Map<Long, List<Integer>> deletedRows) {
         /** Describes a change without marks. */
         public Change(
                 String table,
@@ -62,7 +67,8 @@ public record VersionInfo(
                     insertedBlockCount,
                     List.of(),
                     0,
-                    false);
+                    false,
+                    Map.of());
         }
 
         /** Describes a change without a declared insertion. */
@@ -100,7 +106,9 @@ public record VersionInfo(
                     delta.getInsertedBlockCount(),
                     delta.getMarkedBlockIdsList(),
                     delta.getMarkedRowCount(),
-                    delta.getRowsUnchanged());
+                    delta.getRowsUnchanged(),
+                    delta.getDeletedRowsList().stream()
+                            .collect(ImmutableMap.toImmutableMap(RowMarks::getBlockId, RowMarks::getRowsList)));
         }
     }
 

@@ -156,6 +156,17 @@ final class RewriteProgress {
         marks.forEach((blockId, rows) -> commit.markRows(table, blockId, rows));
     }
 
+    /** Counts the rows that {@link #declareDeletedRows} lists. */
+    long countDeclaredRows() {
+        return removals.values().stream()
+                .mapToLong(removal -> removal.deletedRows().cardinality())
+                .sum();
+    }
+
+    void declareDeletedRows(String table, CommitBuilder commit) {
+        removals.forEach((blockId, removal) -> commit.declareDeletedRows(table, blockId, removal.deletedRows()));
+    }
+
     private BlockInfo getCandidate(long blockId) {
         return requireNonNull(candidates.get(blockId));
     }

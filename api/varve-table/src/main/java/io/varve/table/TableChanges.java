@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
  * that of the last. They have the columns of the last version, and come in version order, with each version's deletes first.
  *
  * <p>It reads only the blocks that those versions added, removed or marked. A version's deletes are the rows that it marked, and those of its
- * removed blocks that its copies lack. A compaction declares that it changes no row, and is skipped. Each iteration reads the blocks
+ * removed blocks that its copies lack, which it declares unless they are many. A compaction declares that it changes no row, and is skipped. Each iteration reads the blocks
  * again, and throws {@link io.varve.client.VersionExpiredException} if a version that it needs expires meanwhile. A {@linkplain
  * Database#setHold hold} prevents that. Thread-safe.
  */
@@ -167,8 +167,10 @@ public final class TableChanges implements Iterable<ChangedRows> {
         Snapshot before = database.getSnapshot(version - 1);
         Snapshot after = database.getSnapshot(version);
         int newCount = change.removedBlockIds().isEmpty() ? change.addedBlockCount() : change.insertedBlockCount();
-        Iterable<RowBlock> copies = readBlocks(after, listAddedIds(change, newCount, change.addedBlockCount()));
-        // Any client may replace blocks, so only the values tell which rows are copies. Equal rows are interchangeable.
+        boolean isDeclared = !change.deletedRows().isEmpty();
+        Iterable<RowBlock> copies =
+                readBlocks(after, isDeclared ? List.of() : listAddedIds(change, newCount, change.addedBlockCount()));
+        // Without a declaration, only the values tell which rows are copies. Equal rows are interchangeable.
         RowHashes hashes = new RowHashes();
         LongStream.Builder copiedHashes = LongStream.builder();
         copies.forEach(block ->
@@ -176,11 +178,13 @@ public final class TableChanges implements Iterable<ChangedRows> {
         HashCounts unmatched = new HashCounts(copiedHashes.build());
         Iterable<RowBlock> deleted = Iterables.concat(
                 readMarkedRows(before, after, change.markedBlockIds()),
-                Iterables.transform(
-                        readBlocks(before, change.removedBlockIds()),
-                        block -> unmatched.isEmpty()
-                                ? block
-                                : selectRows(block, hashes, hash -> !unmatched.removeHash(hash))));
+                isDeclared
+                        ? readDeclaredRows(before, change.deletedRows())
+                        : Iterables.transform(
+                                readBlocks(before, change.removedBlockIds()),
+                                block -> unmatched.isEmpty()
+                                        ? block
+                                        : selectRows(block, hashes, hash -> !unmatched.removeHash(hash))));
         // This iteration starts after that of the removed blocks.
         Iterable<RowBlock> inserted = () -> Iterators.concat(
                 readBlocks(after, listAddedIds(change, 0, newCount)).iterator(),
@@ -199,6 +203,18 @@ public final class TableChanges implements Iterable<ChangedRows> {
                 block -> block.selectRows(RowIndexes.toVisible(
                         requireNonNull(marked.get(block.getInfo().getId())).getMarkedRows(),
                         block.getInfo().getMarkedRows())));
+    }
+
+    /** The leader does not compare the declared indexes with the row counts. */
+    private Iterable<RowBlock> readDeclaredRows(Snapshot before, Map<Long, List<Integer>> rowsByBlockId) {
+        return Iterables.transform(readBlocks(before, rowsByBlockId.keySet()), block -> {
+            BlockInfo info = block.getInfo();
+            BitSet rows = new BitSet();
+            requireNonNull(rowsByBlockId.get(info.getId())).stream()
+                    .filter(row -> row < block.getRowCount() + info.getMarkedRowCount())
+                    .forEach(rows::set);
+            return block.selectRows(RowIndexes.toVisible(rows, info.getMarkedRows()));
+        });
     }
 
     /** Stored names keep their meaning until a reset, so the last version's schema reads the blocks of all earlier ones. */

@@ -128,6 +128,11 @@ final class TableRewriter {
         boolean removesBlocks = !progress.getRemovedBlockIds().isEmpty();
         if (removesBlocks && edit.isCompacted()) {
             commit.declareRowsUnchanged(edit.getName());
+        } else if (progressByEdit.values().stream()
+                        .mapToLong(RewriteProgress::countDeclaredRows)
+                        .sum()
+                <= Limits.MAX_DECLARED_ROWS_PER_COMMIT) {
+            progress.declareDeletedRows(edit.getName(), commit);
         }
         return removesBlocks;
     }

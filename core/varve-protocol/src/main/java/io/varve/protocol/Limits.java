@@ -30,6 +30,9 @@ public final class Limits {
     /** Includes the earlier marks of the commit's marked blocks, because it writes their vectors whole. */
     public static final int MAX_MARKED_ROWS_PER_COMMIT = 500_000;
 
+    /** Applies to the {@code deleted_rows} of a commit, which its manifest holds. */
+    public static final int MAX_DECLARED_ROWS_PER_COMMIT = 50_000;
+
     public static final int MAX_TABLES_PER_COMMIT = 1000;
     public static final int MAX_OFFSETS_PER_COMMIT = 1000;
 

@@ -16,7 +16,9 @@ final class MarkValidator {
     static void validateChanges(List<TableChange> changes) {
         int blockCount = 0;
         int rowCount = 0;
+        int declaredRowCount = 0;
         for (TableChange change : changes) {
+            declaredRowCount += validateDeletedRows(change);
             checkArgument(
                     change.getRemovedVectorVersionsCount() == 0
                             || change.getRemovedVectorVersionsCount() == change.getRemovedBlockIdsCount(),
@@ -38,6 +40,25 @@ final class MarkValidator {
             }
         }
         checkLimit("Marked row count", rowCount, Limits.MAX_MARKED_ROWS_PER_COMMIT);
+        checkLimit("Row count of deleted_rows", declaredRowCount, Limits.MAX_DECLARED_ROWS_PER_COMMIT);
+    }
+
+    /** Returns their number. */
+    private static int validateDeletedRows(TableChange change) {
+        if (change.getDeletedRowsCount() == 0) {
+            return 0;
+        }
+        Set<Long> blockIds = new HashSet<>(change.getRemovedBlockIdsList());
+        int rowCount = 0;
+        for (RowMarks rows : change.getDeletedRowsList()) {
+            checkArgument(
+                    !change.getRowsUnchanged() && rows.hasBlockId() && blockIds.remove(rows.getBlockId()),
+                    "Each of the deleted_rows of table '%s' needs a distinct one of removed_block_ids, and they exclude rows_unchanged",
+                    change.getTable());
+            validateRows(change.getTable(), rows);
+            rowCount += rows.getRowsCount();
+        }
+        return rowCount;
     }
 
     /** Returns the number of marked rows. */
@@ -67,6 +88,7 @@ final class MarkValidator {
                         table,
                         addedCount);
             }
+            checkLimit("Marked row count of a block", marks.getRowsCount(), Limits.MAX_MARKED_ROWS_PER_BLOCK);
             validateRows(table, marks);
             rowCount += marks.getRowsCount();
         }
@@ -75,7 +97,7 @@ final class MarkValidator {
 
     private static void validateRows(String table, RowMarks marks) {
         checkArgument(marks.getRowsCount() > 0, "One of the marks of table '%s' has no rows", table);
-        checkLimit("Marked row count of a block", marks.getRowsCount(), Limits.MAX_MARKED_ROWS_PER_BLOCK);
+
         int previous = -1;
         for (int index = 0; index < marks.getRowsCount(); index++) {
             checkArgument(

@@ -3,14 +3,17 @@ package io.varve.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableList;
 import io.varve.client.BlockChange;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.TableDiff;
 import io.varve.client.VersionInfo;
+import io.varve.protocol.Limits;
 import io.varve.protocol.v1.Request;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -241,6 +244,25 @@ class MarkTest extends TransactionTestBase {
             assertThatThrownBy(() -> transaction.newUpsert("t", SCHEMA, KEY, "value"))
                     .hasMessageContaining("cannot have an order column");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, Limits.MAX_DECLARED_ROWS_PER_COMMIT + 1})
+    void changesOfADeleteReadItsCopiesOnlyIfItHasManyRows(int deletedCount) {
+        appendRows(database, listRows(0, 60_000, 0));
+        upsertRows(database, listRows(0, 1, 1));
+        new Table(database, "t")
+                .deleteRows(
+                        SCHEMA,
+                        List.of(),
+                        block -> matchRows(block, row -> row.id() >= 1 && row.id() <= deletedCount),
+                        WriteOptions.DEFAULT);
+
+        List<ChangedRows> changes = ImmutableList.copyOf(TableChanges.open(observedDatabase, "t", 2));
+
+        assertThat(changes).singleElement().extracting(ChangedRows::kind).isEqualTo(ChangedRows.Kind.DELETE);
+        assertThat(readBlock(changes.get(0).rows())).isEqualTo(listRows(1, deletedCount + 1, 0));
+        assertThat(Set.copyOf(listReadBlockIds())).isEqualTo(deletedCount == 3 ? Set.of(1L) : Set.of(1L, 3L));
     }
 
     private static RewriteResult upsertInOrder(Database target, Row... rows) {

@@ -172,7 +172,7 @@ abstract class TransactionTestBase {
         return rows;
     }
 
-    private static List<Row> readBlock(RowBlock block) {
+    static List<Row> readBlock(RowBlock block) {
         try (BufferAllocator allocator = new RootAllocator();
                 VectorSchemaRoot rows = block.readRows(SCHEMA.columns(), allocator)) {
             return IntStream.range(0, rows.getRowCount())

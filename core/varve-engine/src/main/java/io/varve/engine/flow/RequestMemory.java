@@ -68,7 +68,7 @@ public final class RequestMemory {
         long elementCount = request.getCommit().getTablesUnchanged().getTablesCount();
         long extraBytes = estimateUnusedBytes(Requests.getRows(request).size());
         for (TableChange change : Requests.getChanges(request)) {
-            elementCount += 1 + change.getAddedBlocksCount() + change.getMarksCount();
+            elementCount += 1 + change.getAddedBlocksCount() + change.getMarksCount() + change.getDeletedRowsCount();
             for (NewBlock block : change.getAddedBlocksList()) {
                 int contentBytes = block.getUncompressedData().size();
                 // The frame that the node compresses is one more copy.

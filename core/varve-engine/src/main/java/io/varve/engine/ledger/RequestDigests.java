@@ -170,6 +170,7 @@ public final class RequestDigests {
                         .putByteArray(change.getNoInsertion().toByteArray());
             }
             change.getRemovedVectorVersionsList().forEach(stream::putLong);
+            change.getDeletedRowsList().forEach(rows -> stream.putByteArray(rows.toByteArray()));
             if (change.getRowsUnchanged()) {
                 stream.putString("rows_unchanged");
             }

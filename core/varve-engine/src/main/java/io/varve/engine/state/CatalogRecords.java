@@ -1,10 +1,12 @@
 package io.varve.engine.state;
 
+import com.google.common.collect.Lists;
 import io.varve.engine.format.BlockDescriptorRecord;
 import io.varve.engine.format.BlockRecord;
 import io.varve.engine.format.DeletionVectorRecord;
 import io.varve.engine.format.LocationRecord;
 import io.varve.engine.format.ManifestRecord;
+import io.varve.engine.format.RowMarksRecord;
 import io.varve.engine.format.TableDeltaRecord;
 import io.varve.engine.format.TagRecord;
 import io.varve.protocol.TagIds;
@@ -13,6 +15,7 @@ import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.RowMarks;
 import io.varve.protocol.v1.TableDelta;
 import io.varve.protocol.v1.TagDescriptor;
 
@@ -66,6 +69,12 @@ public final class CatalogRecords {
                 .addAllMarkedBlockIds(message.getMarkedBlockIdsList())
                 .setMarkedRowCount(message.getMarkedRowCount())
                 .setRowsUnchanged(message.getRowsUnchanged())
+                .addAllDeletedRows(Lists.transform(
+                        message.getDeletedRowsList(),
+                        rows -> RowMarksRecord.newBuilder()
+                                .setBlockId(rows.getBlockId())
+                                .addAllRows(rows.getRowsList())
+                                .build()))
                 .build();
     }
 
@@ -83,6 +92,12 @@ public final class CatalogRecords {
                 .addAllMarkedBlockIds(record.getMarkedBlockIdsList())
                 .setMarkedRowCount(record.getMarkedRowCount())
                 .setRowsUnchanged(record.getRowsUnchanged())
+                .addAllDeletedRows(Lists.transform(
+                        record.getDeletedRowsList(),
+                        rows -> RowMarks.newBuilder()
+                                .setBlockId(rows.getBlockId())
+                                .addAllRows(rows.getRowsList())
+                                .build()))
                 .build();
     }
 

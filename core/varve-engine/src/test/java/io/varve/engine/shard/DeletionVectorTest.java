@@ -330,6 +330,7 @@ class DeletionVectorTest extends BackupTestBase {
                 change -> change.addMarks(change.getMarks(0)),
                 change -> change.addRemovedBlockIds(1),
                 change -> change.addRemovedVectorVersions(1),
+                change -> change.addDeletedRows(change.getMarks(0)),
                 change -> change.setTruncate(true),
                 change -> change.setRowsUnchanged(true));
         RequestValidator.validateRequest(newMarks(1, 1).build());
