@@ -19,7 +19,7 @@ import java.util.Set;
  * @param checkpointInterval the time between checkpoints of a shard with many new records. Other shards wait longer
  * @param sweepInterval the time between rounds of reclamation
  * @param inlineCommitBytes the most block bytes that one commit may carry in a log segment
- * @param segmentBytes the size at which a log segment of large blocks is full. One of small blocks is full at half of it
+ * @param segmentBytes the size at which a log segment of large blocks is full. One of small blocks is full at five eighths of it
  * @param logStores the URIs of three zonal stores for the log, nearest first, or none to keep it in the main store
  */
 public record EngineOptions(

@@ -58,7 +58,7 @@ final class SegmentPacer {
      */
     boolean isFull(int decisionCount, long segmentBytes) {
         boolean isBulk = segmentBytes > (long) BULK_BYTES_PER_DECISION * decisionCount;
-        return segmentBytes >= (isBulk ? fullBulkBytes : fullBulkBytes / 2);
+        return segmentBytes >= (isBulk ? fullBulkBytes : fullBulkBytes / 8 * 5);
     }
 
     /** Returns whether a segment that is not full may be cut. The write window bounds the full ones. */

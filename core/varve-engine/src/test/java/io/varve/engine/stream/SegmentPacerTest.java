@@ -36,8 +36,9 @@ class SegmentPacerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"15, 960, false", "16, 1024, true", "255, 510, false", "256, 512, true"})
-    void segmentOfSmallBlocksIsFullAtHalfOfTheConfiguredSize(int decisionCount, long segmentKib, boolean expectsFull) {
+    @CsvSource({"15, 960, false", "16, 1024, true", "319, 638, false", "320, 640, true"})
+    void segmentOfSmallBlocksIsFullAtFiveEighthsOfTheConfiguredSize(
+            int decisionCount, long segmentKib, boolean expectsFull) {
         VirtualEnvironment environment = new VirtualEnvironment(1);
         StoreClient store = new StoreClient(new MemoryObjectStore(), new ObjectFormat(1), environment);
         SegmentPacer pacer = new SegmentPacer(
