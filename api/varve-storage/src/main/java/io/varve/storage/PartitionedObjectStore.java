@@ -48,6 +48,11 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
 
     /** Takes ownership of {@code partitions}: closing this store closes them. */
     public PartitionedObjectStore(List<? extends ObjectStore> partitions) {
+        this(partitions, /* isManaged= */ false);
+    }
+
+    /** If {@code isManaged}, it checks the list of servers once, and then trusts each to keep its data: no marker is written or read (R30). */
+    public PartitionedObjectStore(List<? extends ObjectStore> partitions, boolean isManaged) {
         if (partitions.isEmpty()) {
             throw new IllegalArgumentException("A partitioned store needs at least one partition");
         }
@@ -70,16 +75,19 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
             finalMarking = layout::raiseGeneration;
             check = index -> checkPartition(layout, index);
         }
-        serverMarkers = IntStream.range(0, servers.size())
+        serverMarkers = IntStream.range(0, isManaged ? 0 : servers.size())
                 .mapToObj(index -> new ServerMarker(
                         servers.get(index),
                         key -> getPartitionIndex(key, servers.size()) == index,
                         () -> encodeConfirmedMarkers(generationNonce.get())))
                 .toList();
         nodeMarking = new Precondition(() -> marking.start().thenCompose(ignored -> createMarkers()));
-        this.partitions = IntStream.range(0, servers.size())
-                .mapToObj(index -> wrapServer(servers.get(index), serverMarkers.get(index), () -> check.apply(index)))
-                .toList();
+        this.partitions = isManaged
+                ? servers
+                : IntStream.range(0, servers.size())
+                        .mapToObj(index ->
+                                wrapServer(servers.get(index), serverMarkers.get(index), () -> check.apply(index)))
+                        .toList();
     }
 
     private ByteBuffer encodeConfirmedMarkers(String generationNonce) {
@@ -158,6 +166,11 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
      */
     public CompletableFuture<Void> createMarkers() {
         return applyToMarkers(ServerMarker::createIfAbsent);
+    }
+
+    /** Returns whether a node on this store checks markers (R30). */
+    public boolean usesMarkers() {
+        return !serverMarkers.isEmpty();
     }
 
     /** Returns how often this process has read its markers. */

@@ -48,7 +48,12 @@ public final class StoreUris {
         return source.equals("chain");
     }
 
-    /** Returns whether {@code managed=true} declares the endpoint to be a service that never answers from another copy of the data. */
+    /**
+     * Returns whether {@code managed=true} declares each endpoint to be a service that never answers from another copy of the data. That
+     * saves the marker's read after each write (R30), and so about 10 ms of each commit. It is off by default, because a node could then
+     * acknowledge commits to a server that has come back empty or outdated. Turn it on for a private endpoint of a cloud's own service,
+     * or for simulators that stand in for one. See journal/marker-by-head.md.
+     */
     public static boolean isManaged(Map<String, String> parameters) {
         String value = parameters.getOrDefault("managed", "false");
         checkChoice("managed", value, List.of("true", "false"));

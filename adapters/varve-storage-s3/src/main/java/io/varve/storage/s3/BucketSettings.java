@@ -122,7 +122,7 @@ final class BucketSettings {
             default ->
                 new Assessment(
                         Verdict.WARNING,
-                        "Deleted data stays readable and billed, also after an erasure, and a node record gains up to 43,200 versions a day."
+                        "Deleted data stays readable and billed, also after an erasure, and the stream record of a busy node gains up to 864,000 versions a day."
                                 + " Expire noncurrent versions and delete markers");
         };
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefix empty, or ends in {@code /}
  * @param endpoints one URL for each partition; empty for Amazon S3
- * @param isManaged whether the only endpoint is declared to be a managed service
+ * @param isManaged whether the endpoints are declared to be managed services
  * @param usesCredentialChain whether credentials come from the SDK's default chain, which may query a metadata service
  * @param encryptionHeaders the headers that request server-side encryption; empty for the bucket's default
  */
@@ -57,10 +57,7 @@ record S3Location(
                 region,
                 StoreUris.usesCredentialChain(parameters),
                 parseEncryption(parameters.get("sse"), parameters.get("kms-key-id")));
-        if (location.isManaged() && location.endpoints().size() > 1) {
-            throw new IllegalArgumentException("managed=true needs a single endpoint, but the S3 store URI lists "
-                    + location.endpoints().size());
-        }
+
         location.checkSessionEncryption();
         return location;
     }

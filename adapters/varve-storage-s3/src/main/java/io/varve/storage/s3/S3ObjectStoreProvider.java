@@ -46,6 +46,8 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
                 .map(endpoint ->
                         new S3ObjectStore(location, new BucketClient(location, endpoint, credentials, requestTimeout)))
                 .toList();
-        return partitions.size() == 1 ? partitions.get(0) : new PartitionedObjectStore(partitions);
+        return partitions.size() == 1
+                ? partitions.get(0)
+                : new PartitionedObjectStore(partitions, location.isManaged());
     }
 }

@@ -11,6 +11,7 @@ import io.varve.storage.ObjectStore;
 import io.varve.storage.WriteResult;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,42 @@ class S3ConfigurationTest {
 
             assertThat(store.list("probe/", null).join().entries().isEmpty()).isNotEqualTo(expectsMarker);
         }
+    }
+
+    @Test
+    void managedEndpointsKeepNoMarkerAndStillRefuseAnotherOrder() {
+        try (StoreSimulator first = S3ConformanceTest.startSimulator();
+                StoreSimulator second = S3ConformanceTest.startSimulator();
+                ObjectStore store = openManaged(first, second);
+                ObjectStore reversed = openManaged(second, first)) {
+            assertThat(store.putIfAbsent("nodes/first", ByteBuffer.allocate(1)).join())
+                    .isInstanceOf(WriteResult.Applied.class);
+            first.getControl().resetCounters();
+            second.getControl().resetCounters();
+            for (int index = 0; index < 20; index++) {
+                assertThat(store.putIfAbsent("log/" + index, ByteBuffer.allocate(1))
+                                .join())
+                        .isInstanceOf(WriteResult.Applied.class);
+            }
+
+            for (StoreSimulator simulator : List.of(first, second)) {
+                assertThat(simulator.getControl().getCounters().requests())
+                        .isNotEmpty()
+                        .allMatch(row -> row.operation() == Operation.PUT);
+            }
+            assertThat(store.list("probe/", null).join().entries()).isEmpty();
+            assertThat(reversed.putIfAbsent("log/reversed", ByteBuffer.allocate(1))
+                            .join())
+                    .isInstanceOf(WriteResult.Unknown.class);
+        }
+    }
+
+    private static ObjectStore openManaged(StoreSimulator first, StoreSimulator second) {
+        return S3ObjectStoreProvider.open(
+                URI.create("s3://bucket?region=us-east-1&managed=true&endpoint=" + first.getEndpoint() + ","
+                        + second.getEndpoint()),
+                "key",
+                "secret");
     }
 
     @Test
@@ -103,7 +140,6 @@ class S3ConfigurationTest {
                 "s3://bucket?endpoint=http://a,http://a|duplicate",
                 "s3://bucket?managed=true|needs the parameter 'endpoint'",
                 "s3://bucket?endpoint=http://a&managed=yes|[true, false]",
-                "s3://bucket?endpoint=http://a,http://b&managed=true|single endpoint",
                 "s3://bucket?sse=kms|aws:kms",
                 "s3://bucket?sse=AES256&kms-key-id=alias/varve|aws:kms",
                 "s3://log--usw2-az1--x-s3?sse=aws:kms|key id or key ARN",

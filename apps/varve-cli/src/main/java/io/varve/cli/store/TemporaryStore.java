@@ -36,7 +36,8 @@ final class TemporaryStore implements ObjectStore {
     private long takenMarkerReadCount;
 
     TemporaryStore(ObjectStore store) {
-        this.markedStore = store instanceof PartitionedObjectStore partitioned ? partitioned : null;
+        this.markedStore =
+                store instanceof PartitionedObjectStore partitioned && partitioned.usesMarkers() ? partitioned : null;
         this.store = new PrefixedStore(store, prefix);
     }
 

@@ -65,12 +65,12 @@ public record MachineList(List<Machine> all) {
         return all.stream().filter(Machine::isStore).toList();
     }
 
-    /** Returns the URI of {@code bucket}, partitioned over {@code stores}. Only a single endpoint can be managed. */
+    /** Returns the URI of {@code bucket}, partitioned over {@code stores}.  They stand in for Amazon S3. */
     static URI createBucketUri(String bucket, List<Machine> stores) {
         return URI.create("s3://" + bucket + "?region=us-east-1&endpoint="
                 + stores.stream()
                         .map(store -> store.getSimulatorUri().toString())
                         .collect(Collectors.joining(","))
-                + (stores.size() == 1 ? "&managed=true" : ""));
+                + "&managed=true");
     }
 }
