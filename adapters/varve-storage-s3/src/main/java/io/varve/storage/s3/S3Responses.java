@@ -30,7 +30,16 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
-/** Classifies S3 responses (R1). Anything unrecognized is an error or an unknown write, never an answer. */
+/**
+ * Classifies S3 responses (R1). Anything unrecognized is an error or an unknown write, never an answer.
+ *
+ * <ul>
+ *   <li>200 or 206 needs an ETag. A write's reply must have no body, and a read's must not be an error page.
+ *   <li>412 is a failed condition. 404 {@code NoSuchKey} is one too for a write, and an absent key for a read.
+ *   <li>416 is an empty range, whose token and size need a further read.
+ *   <li>409 is a conflict. 429, 503, or a throttling error code with any status, is throttling.
+ * </ul>
+ */
 final class S3Responses {
     private static final int MAX_ERROR_BYTES = 1024;
     // MinIO describes a suffix of an empty object as "bytes 0--1/0".
