@@ -64,8 +64,9 @@ class BenchCommandTest {
         Report managed = runBench(arguments);
         Report custom = runBench(arguments + " --custom-endpoint");
 
-        assertThat(managed.getNumber("store_reads_per_commit"))
-                .isLessThan(managed.getNumber("store_writes_per_commit"));
+        assertThat(managed.getNumber("store_marker_checks_per_commit")).isZero();
+        assertThat(custom.getNumber("store_marker_checks_per_commit"))
+                .isGreaterThan(custom.getNumber("store_segment_writes_per_commit"));
         assertThat(countReadsAndListings(custom)).isGreaterThan(custom.getNumber("store_writes_per_commit"));
         assertThat(managed.getNumber("node_cpu_us_per_commit")).isPositive();
     }

@@ -58,9 +58,19 @@ final class StoreUsage {
         Predicate<Counters.Row> reads =
                 billed.and(row -> row.operation() == Operation.GET || row.operation() == Operation.HEAD);
         Predicate<Counters.Row> listings = billed.and(row -> row.operation() == Operation.LIST);
+        // Other than log segments, only markers are read by HEAD.
+        Predicate<Counters.Row> markerChecks =
+                row -> row.operation() == Operation.HEAD && row.keyClass() == KeyClass.OTHER;
+        Predicate<Counters.Row> segmentWrites = writes.and(row -> row.keyClass() == KeyClass.LOG);
         return new Report()
                 .put("store_requests_per_commit", sumIncrease(billed, Counters.Row::requestCount) / commitCount)
                 .put("store_writes_per_commit", sumIncrease(writes, Counters.Row::requestCount) / commitCount)
+                .put(
+                        "store_segment_writes_per_commit",
+                        sumIncrease(segmentWrites, Counters.Row::requestCount) / commitCount)
+                .put(
+                        "store_marker_checks_per_commit",
+                        sumIncrease(markerChecks, Counters.Row::requestCount) / commitCount)
                 .put("store_reads_per_commit", sumIncrease(reads, Counters.Row::requestCount) / commitCount)
                 .put("store_listings_per_commit", sumIncrease(listings, Counters.Row::requestCount) / commitCount)
                 .put("store_read_bytes_per_payload_byte", sumIncrease(reads, Counters.Row::byteCount) / payloadBytes)
