@@ -35,6 +35,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [One log stream for each node](log-streams.md)
 - [Serial, pipelined and hedged log writes](write-policy.md)
 - [Confirming a write by reading it](read-backs.md)
+- [The latency and the bill of a 64 KiB commit](real-size-latency.md)
+- [Writing an object without joining its parts](store-requests.md)
 - [Several keys for one log slot](slot-keys.md)
 - [A store that is slow for some keys](slow-keys.md)
 - [One budget for speculation](speculation.md)

@@ -77,8 +77,8 @@ The default slice on `edb14f9b`, alternating with the baseline, on a host that w
 
 ## Decisions
 
-**`managed=true` needs exactly one endpoint.** Several endpoints are independent servers that an operator runs, and their markers also tie them together. So a benchmark on several simulators
-still reads markers. The parameter leaves the credentials alone, so that it cannot present a host's role to another server by accident.
+**`managed=true` first needed exactly one endpoint,** because several are usually servers that an operator runs. A run at full size needs dozens of simulators, so it now covers
+several, whose list and order are still checked. The parameter leaves the credentials alone, so that it cannot present a host's role to another server by accident.
 
 **Precompressed blocks are still unique.** A prototype sent the same 61 blocks again and again, and the verifier could then not tell a duplicate from another commit. Two zstd frames in a row would be unique, but a block is
 defined as one frame. So the generator puts a raw zstd block with a unique header before the compressed blocks of a template. Workers needed 3.6 to 3.9 cores for JSON that way, against 5.2 to 5.3 for spans that they compress.
