@@ -28,7 +28,9 @@ final class LinksWorkload extends Workload {
         /** The load fits the links of all nodes, but not those of the nodes that lead at first. */
         SPARES(16, 200, 0.6),
         /** The load is twice what all links carry. */
-        OVERLOAD(3, 400, 2);
+        OVERLOAD(3, 400, 2),
+        /** Appends to one database need 1.3 times a link. The factor gives 2,000 commits/s. */
+        DATABASE(12, 800, 0.2512);
 
         final int nodeCount;
         final int linkMbit;
@@ -45,13 +47,14 @@ final class LinksWorkload extends Workload {
             names = "--case",
             paramLabel = "CASE",
             description =
-                    "spares: 16 nodes get 60%% of what their links carry. overload: 3 nodes get 200%%. Default: spares.")
+                    "spares: 16 nodes get 60%% of what their links carry. overload: 3 nodes get 200%%. database: 12 nodes, and one database that exceeds a link. Default: spares.")
     private Case selectedCase = Case.SPARES;
 
     @Option(
             names = "--link-mbit",
             paramLabel = "N",
-            description = "The rate of each node's link in Mbit/s. Default: 200 for spares, 400 for overload.")
+            description =
+                    "The rate of each node's link in Mbit/s. Default: 200 for spares, 400 for overload, 800 for database.")
     private int linkMbit;
 
     @Override
@@ -67,9 +70,11 @@ final class LinksWorkload extends Workload {
         }
         options.setNodeHeapMib(NODE_HEAP_MIB);
         options.setNodeCpuCount(NODE_CPU_COUNT);
-        Traffic fleet = FleetWorkload.TRAFFIC;
-        Traffic traffic = options.overrideTraffic(fleet.withScale(
-                fleet.commitsPerSecond(), fleet.databaseCount(), BlockSizes.ofFixed(DEFAULT_BLOCK_BYTES)));
+        Traffic mix = selectedCase == Case.DATABASE
+                ? Traffic.ofAppends(1, 1, BlockSizes.ofFixed(DEFAULT_BLOCK_BYTES))
+                : FleetWorkload.TRAFFIC;
+        Traffic traffic = options.overrideTraffic(
+                mix.withScale(mix.commitsPerSecond(), mix.databaseCount(), BlockSizes.ofFixed(DEFAULT_BLOCK_BYTES)));
         double linkBytesPerSecond = linkMbit * 1e6 / Byte.SIZE;
         double capacity = options.getNodeCount()
                 * linkBytesPerSecond
