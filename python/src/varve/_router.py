@@ -23,11 +23,18 @@ _MIN_BYTES_PER_SECOND = 1 << 20
 _MIN_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 1.0
 _RECONNECT_DELAY_SECONDS = 1.0
+_MIN_UPLOAD_BYTES = 16 << 10
+_UPLOADER_LIFETIME_SECONDS = 10.0
 
 
 class Reply(NamedTuple):
     response: Response
     has_uncertain_attempt: bool
+
+
+class _Uploaders(NamedTuple):
+    addresses: list[str]
+    expiry_time: float
 
 
 def _create_probe() -> Request:
@@ -47,6 +54,8 @@ class Router:
         self._credentials = credentials
         self._connections: dict[str, Connection] = {}
         self._leader_addresses: list[str] = []
+        # The nodes that upload the blocks of each database that exceeds its leader's link.
+        self._uploaders: dict[str, _Uploaders] = {}
         self.binding = ClusterBinding(cluster_id)
         self._witness = WitnessedPositions()
         self._has_verified_endpoints = self.binding.is_declared or len(endpoints) == 1
@@ -113,13 +122,17 @@ class Router:
         while True:
             if request.database and (loss := self._witness.find_loss(database_hash)) is not None:
                 return Reply(loss, True)
-            connection = self._select_connection(database_hash, failed_address)
+            uploader = self._select_uploader(request, size, failed_address)
+            connection = uploader or self._select_connection(database_hash, failed_address)
             timeout = min(attempt_timeout, deadline - time.monotonic())
             request.timeout_ms = max(1, int(1000 * timeout))
             if request.database:
                 self._witness.set_positions(request, database_hash)
             response = await self._send_attempt(connection, request, size, timeout)
             self._witness.record_response(request, database_hash, response)
+            if response.uploader_addresses:
+                expiry_time = time.monotonic() + _UPLOADER_LIFETIME_SECONDS
+                self._uploaders[request.database] = _Uploaders(list(response.uploader_addresses), expiry_time)
             if response.leader_address and self._leader_addresses:
                 self._leader_addresses[database_hash % len(self._leader_addresses)] = response.leader_address
             failure = response.failure if response.HasField("failure") else None
@@ -181,6 +194,21 @@ class Router:
         if self.binding.has_answer and not self._failed_addresses.issuperset(self._endpoints):
             return create_failure_response(failures.UNREACHABLE, response.failure.message)
         return response
+
+    def _select_uploader(self, request: Request, size: int, failed_address: str | None) -> Connection | None:
+        uploaders = self._uploaders.get(request.database)
+        if (
+            uploaders is None
+            or size < _MIN_UPLOAD_BYTES
+            or not (request.HasField("commit") or request.HasField("commit_rows"))
+        ):
+            return None
+        if time.monotonic() >= uploaders.expiry_time:
+            del self._uploaders[request.database]
+            return None
+        connections = [self._get_connection(address, _RECONNECT_DELAY_SECONDS) for address in uploaders.addresses]
+        ready = [other for other in connections if other.is_ready and other.address != failed_address]
+        return random.choice(ready) if ready else None
 
     def _select_connection(self, database_hash: int, failed_address: str | None) -> Connection:
         if self._leader_addresses:

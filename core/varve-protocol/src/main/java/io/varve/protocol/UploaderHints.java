@@ -35,8 +35,12 @@ public final class UploaderHints {
 
     /** Returns the uploaders for the blocks of {@code request}, or none if it should take its usual path. */
     public List<String> findUploaders(Request request) {
-        Hint hint = request.hasCommit() ? hintsByDatabase.get(request.getDatabase()) : null;
-        return hint != null && !isExpired(hint) && Requests.countBlockBytes(request) >= Limits.MIN_UPLOAD_BYTES
+        Hint hint = request.hasCommit() || request.hasCommitRows() ? hintsByDatabase.get(request.getDatabase()) : null;
+        return hint != null
+                        && !isExpired(hint)
+                        && Requests.countBlockBytes(request)
+                                        + Requests.getRows(request).size()
+                                >= Limits.MIN_UPLOAD_BYTES
                 ? hint.addresses()
                 : List.of();
     }

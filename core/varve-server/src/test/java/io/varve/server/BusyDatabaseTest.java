@@ -76,9 +76,9 @@ class BusyDatabaseTest {
                 .kill();
         runLoad(3);
         leader.kill();
-        runLoad(20);
+        runLoad(6);
 
-        assertThat(awaitP99(runLoad(3))).isLessThan(400);
+        assertThat(awaitP99(runLoad(10))).isLessThan(400);
         verifyCommits();
     }
 

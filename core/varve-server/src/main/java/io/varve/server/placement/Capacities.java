@@ -34,6 +34,7 @@ final class Capacities {
     /** A node that has measured a smaller share of what the leaders sustain has a fault. */
     private static final double MIN_PLAUSIBLE_SHARE = 2.0 / 3;
 
+    private final long measuredRate;
     private final double linkCapacity;
 
     /** {@code leaderIds} are the nodes that lead a shard now. */
@@ -41,7 +42,22 @@ final class Capacities {
         long load = leaders.stream().mapToLong(ShardLeader::getLoad).sum();
         long byteLoad = leaders.stream().mapToLong(ShardLeader::getByteLoad).sum();
         double bytesPerLoadUnit = (double) byteLoad * ShardRoute.BYTES_PER_LOAD_UNIT / (double) Math.max(1, load);
-        linkCapacity = computeLinkBudget(estimateLinkRate(members, leaderIds)) / bytesPerLoadUnit;
+        long sustainedRate = findMedian(members.stream()
+                .filter(member -> leaderIds.contains(member.getNode().getId()))
+                .mapToLong(member -> member.getCapacity().getSustainedBytesPerSecond()));
+        measuredRate = findMedian(members.stream()
+                .filter(member -> !member.getEvicted())
+                .mapToLong(member -> member.getCapacity().getLinkBytesPerSecond())
+                .filter(rate -> (double) rate > MIN_PLAUSIBLE_SHARE * (double) sustainedRate));
+        long linkRate = measuredRate > 0
+                ? measuredRate
+                : Math.max(MIN_ASSUMED_BYTES_PER_SECOND, (long) (ASSUMED_RATE_FACTOR * (double) sustainedRate));
+        linkCapacity = computeLinkBudget(linkRate) / bytesPerLoadUnit;
+    }
+
+    /** Returns the budget of the rate that the nodes have measured, or {@link Long#MAX_VALUE} if it is only assumed. */
+    long getMeasuredLinkBudget() {
+        return measuredRate > 0 ? (long) computeLinkBudget(measuredRate) : Long.MAX_VALUE;
     }
 
     /** Returns the request bytes a second that a leader should accept on a link of {@code linkBytesPerSecond}. */
@@ -53,19 +69,6 @@ final class Capacities {
         // A member that is known only from its record has not announced a target yet.
         int targetLoad = member.getCapacity().getTargetLoad();
         return Math.max(1, Math.min(targetLoad > 0 ? targetLoad : PlacementOptions.MAX_DEFAULT_LOAD, linkCapacity));
-    }
-
-    private static long estimateLinkRate(List<Member> members, Set<String> leaderIds) {
-        long sustainedRate = findMedian(members.stream()
-                .filter(member -> leaderIds.contains(member.getNode().getId()))
-                .mapToLong(member -> member.getCapacity().getSustainedBytesPerSecond()));
-        long measuredRate = findMedian(members.stream()
-                .filter(member -> !member.getEvicted())
-                .mapToLong(member -> member.getCapacity().getLinkBytesPerSecond())
-                .filter(rate -> (double) rate > MIN_PLAUSIBLE_SHARE * (double) sustainedRate));
-        return measuredRate > 0
-                ? measuredRate
-                : Math.max(MIN_ASSUMED_BYTES_PER_SECOND, (long) (ASSUMED_RATE_FACTOR * (double) sustainedRate));
     }
 
     private static long findMedian(LongStream values) {

@@ -133,8 +133,9 @@ final class Placement {
                 .toList();
     }
 
-    /** Returns the nodes that can upload blocks for the node {@code leaderId}, whose link has {@code linkBudget}. */
-    UploadCapacity describeUploadCapacity(String leaderId, long linkBudget) {
+    /** Returns the nodes that can upload blocks for the node {@code leaderId}, which has measured {@code ownBudget}. A successor starts with the measurements of the others. */
+    UploadCapacity describeUploadCapacity(String leaderId, long ownBudget) {
+        long linkBudget = ownBudget == Long.MAX_VALUE ? capacities.getMeasuredLinkBudget() : ownBudget;
         return linkBudget == Long.MAX_VALUE
                 ? UploadCapacity.UNLIMITED
                 : new UploadCapacity(
