@@ -47,3 +47,10 @@ No step depends on a clock. A wrong one only moves the repacking. Two rule mutat
 
 **`erasure --wait` is a read with a hint,** not a mutation. A token that can only read could already wait for an erasure, and must not time out now. The hint costs at most one early repacking of each release, and each poll repeats it.
 An explicit expiry also ends the database's deferrals if it expires nothing, because a policy may have expired those versions first.
+
+## The scan of a release
+
+Each release read every index entry of its database. It now passes over a table's remaining live blocks once one of them is in the latest version and newer than the last restore, and over the manifests, offsets and insertions above the horizon.
+In `ReleaseCostTest`, releasing one block beside 10,000 live ones in 500 versions took 352 decisions, and takes 32, as in a tiny database.
+
+Two costs still follow the size. The scan tests every removed block that a retained version has, and the purge reads the database's whole range of the index files, though it rewrites only sections with a deleted entry.

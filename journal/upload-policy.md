@@ -27,8 +27,23 @@ Safety is unchanged, because any node could already upload for any leader (R14),
 
 **Large commits go to a node on the client's host,** or else in turn to eight nodes that differ from client to client. Spreading over the listed endpoints was rejected: a worker that lists its own node and two seeds would send two thirds of its bytes to those seeds.
 
+## The size limit stays at 1 MiB
+
+The design estimated that an upload pays from 640 KiB, and proposed a limit of 512 KiB. These are single runs of `fleet --precompressed` with one node, 30 MB/s and a window of 8 s, on three shared cores.
+
+| Block | Path | p50 ms | p99 ms | USD per million | Store bytes |
+|---|---|---|---|---|---|
+| 500 kB | Inline | 67 | 133 | 6.8 | 2.06 |
+| | Uploaded | 105 | 195 | 15.4 | 1.06 |
+| 1 MB | Inline | 72 | 133 | 10.4 | 2.34 |
+| | Uploaded | 115 | 188 | 18.2 | 1.04 |
+
+At this load an upload saves only bytes, and the link's rules upload when those matter. So the limit was not lowered. Crossing it costs one small store write, about 40 ms, wherever it is.
+A higher one would remove that step, but by the `s3` profile a segment of 4 MB takes 100 ms longer, for every commit of its node. That was not measured.
+
 ## Limits
 
-- A leader knows its budget only after its link was saturated once. In `BusyDatabaseTest`, with links of 10 MB/s, commits took up to 3.6 s during the first 8 s, and up to 3.5 s for 5 s when a new leader had to measure its own. None failed.
+- A leader knows its budget only after its link was saturated once. In `BusyDatabaseTest`, with links of 10 MB/s, commits took up to 3.6 s during the first 8 s. None failed.
+  At first a successor had to measure its own link too, which cost as much again. It now starts with the measurements of the other nodes.
 - Two such databases can choose the same spare.
 - A commit that adds and removes more than two blocks shares no upload, because it may need several decisions.

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import io.varve.protocol.v1.BlockLocation;
@@ -112,6 +113,11 @@ final class GarbageScan {
                 byteCount += entry.value().size();
                 if (!isNeeded(entry)) {
                     garbage.add(entry);
+                    continue;
+                }
+                byte[] nextKey = findNextCandidate(entry);
+                if (nextKey != null) {
+                    cursor = view.scan(entry.descriptor().family, nextKey, Keys.getPrefixEnd(databaseKey));
                 } else if (entry.descriptor() == DatabaseFamily.MANIFESTS) {
                     redactManifest(entry).ifPresent(redactedManifests::add);
                 } else if (entry.descriptor() == DatabaseFamily.DELETION_VECTORS) {
@@ -127,6 +133,45 @@ final class GarbageScan {
             }
         }
         return new Page(garbage, redactedManifests, blockingTables, ByteString.EMPTY);
+    }
+
+    /**
+     * Returns a key up to which the entries from {@code entry} on are needed unchanged, or null if the scan must test the next one.
+     * A scan thus passes over the live blocks and the retained versions, however many they are.
+     */
+    private byte @Nullable [] findNextCandidate(Entry entry) {
+        if (database.getDropped()) {
+            return null;
+        }
+        return switch (entry.descriptor()) {
+            // Newer versions sort first.
+            case MANIFESTS, OFFSETS, INSERTIONS -> {
+                byte[] key = entry.key().toByteArray();
+                long horizon = Retention.getHorizon(database);
+                yield Versions.decodeVersion(key) > horizon
+                        ? Keys.append(removeLastNumber(key), Keys.invertOrder(horizon))
+                        : null;
+            }
+            // Only a later restore, truncation or drop could hide a block with a higher id, and it would hide this one
+            // too.
+            case BLOCKS -> {
+                byte[] key = entry.key().toByteArray();
+                LocatedBlock block = Blocks.decodeBlock(Family.BLOCKS, entry.value());
+                yield block.getBlock().getAddedVersion() > database.getRestoreVersion()
+                                && containsBlock(getLineage(database.getVersion()), key, block)
+                        ? Keys.getPrefixEnd(removeLastNumber(key))
+                        : null;
+            }
+            default -> null;
+        };
+    }
+
+    private static byte[] removeLastNumber(byte[] key) {
+        return Arrays.copyOf(key, key.length - Long.BYTES);
+    }
+
+    private Lineage getLineage(long version) {
+        return lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key));
     }
 
     /** Returns the locations that {@code entries} reference. The entries of an unfinished commit are not references. */
@@ -266,7 +311,7 @@ final class GarbageScan {
     private boolean isInRetainedVersion(long writtenVersion, Predicate<Lineage> isInVersion) {
         Long version = retention.findCeiling(writtenVersion);
         while (version != null) {
-            Lineage lineage = lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key));
+            Lineage lineage = getLineage(version);
             int knownSpanCount = lineage.getKnownSpanCount();
             boolean isFound = isInVersion.test(lineage);
             workCount += 1 + SPAN_WORK_COUNT * (lineage.getKnownSpanCount() - knownSpanCount);
