@@ -22,12 +22,13 @@ from varve.errors import (
     VersionConflictError,
     VersionExpiredError,
 )
-from varve.results import BlockInfo, CommitResult
+from varve.results import BlockInfo, ChangeResult, CommitResult, TagInfo, VersionInfo
 from varve.rows import Rows
 
 __all__ = [
     "AlreadyCommittedError",
     "BlockInfo",
+    "ChangeResult",
     "Client",
     "CommitBuilder",
     "CommitFuture",
@@ -46,11 +47,13 @@ __all__ = [
     "Snapshot",
     "SupersededError",
     "Table",
+    "TagInfo",
     "UnavailableError",
     "UncertainOutcomeError",
     "VarveError",
     "VersionConflictError",
     "VersionExpiredError",
+    "VersionInfo",
     "__version__",
     "aio",
     "connect",

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import json
-import sys
 from collections import OrderedDict
 
 import xxhash
@@ -23,10 +22,9 @@ from varve._columns import ColumnBindings, TableState
 from varve._fingerprint import compute_fingerprint
 from varve._frames import Frame, RefusedIndexError, omit_series_index
 from varve._job import Job, is_unrecorded_conflict
-from varve._scan import check_typed_table
+from varve._table_job import UNREACHABLE_VERSION, TableJob, add_staged_block
 from varve.errors import (
     IdentityReusedError,
-    NotFoundError,
     RejectedError,
     SchemaChangedError,
     VersionExpiredError,
@@ -34,15 +32,13 @@ from varve.errors import (
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
 from varve.v1.commit_pb2 import Commit, CommitReceipt, TableChange, TransactionHandle
-from varve.v1.read_pb2 import GetSnapshot, ListBlocks, ListHistory
+from varve.v1.read_pb2 import ListHistory
 from varve.v1.rows_pb2 import EncodedRows, EncodeRows
 from varve.v1.service_pb2 import Request, Response
-from varve.v1.transaction_pb2 import AbortTransaction, Batch, BeginTransaction, StageBatch
+from varve.v1.transaction_pb2 import Batch, StageBatch
 
 _MAX_CACHED_TABLE_COUNT = 20_000
 _STAGING_CONCURRENCY = 8
-_LEASE_MS = 300_000
-_UNREACHABLE_VERSION = (1 << 63) - 1
 
 
 @functools.lru_cache(256)
@@ -64,7 +60,7 @@ async def _replay_commit(
     if list(summary.result) not in fingerprints:
         raise error
     replay = Request(commit=commit)
-    replay.commit.expected_version = _UNREACHABLE_VERSION
+    replay.commit.expected_version = UNREACHABLE_VERSION
     replay.job.summary.CopyFrom(summary)
     return await job.confirm_replay(replay, error)
 
@@ -108,7 +104,7 @@ class RefusedAppend:
         raise self._error
 
 
-class Append:
+class Append(TableJob):
     """One chunk travels in the commit itself, and more are staged in a transaction."""
 
     def __init__(self, job: Job, cache: MetadataCache, bindings: ColumnBindings, commit: Commit, frame: Frame) -> None:
@@ -164,25 +160,14 @@ class Append:
             metadata = await self._get_known_metadata()
             if self._row_count <= compute_max_row_count(self._columns, metadata):
                 return await self._finish_run(await self._send_inline_commit(metadata))
-        begin = Request(begin_transaction=BeginTransaction(lease_ms=_LEASE_MS))
-        opened = (await self._job.run_step(self._send_transaction_call(begin))).transaction
-        handle = TransactionHandle(id=opened.id, owner=opened.owner)
-        abort = Request(
-            database=self._job.database,
-            request_id=self._job.router.generate_request_id(),
-            abort_transaction=AbortTransaction(transaction=handle),
-        )
+        handle = await self._job.run_step(self._begin_transaction())
         result = None
         try:
             result = await self._finish_run(await self._send_staged_commit(handle))
             return result
         finally:
             if result is None or result.replayed:
-                # The lease expires if the abort fails. A cancellation neither waits for it nor hides a result.
-                sent_abort = self._job.router.send_in_background(abort)
-                if not isinstance(sys.exception(), asyncio.CancelledError):
-                    with contextlib.suppress(asyncio.CancelledError):
-                        await asyncio.wait([sent_abort])
+                await self._abort_transaction(handle)
 
     async def _finish_run(self, response: Response) -> CommitResult:
         return await self._job.finish_run(self._request, response, self._has_same_rows)
@@ -264,9 +249,7 @@ class Append:
         change = commit.changes[0]
         for batch in batches:
             for block, row_hash in zip(batch.blocks, batch.row_hashes, strict=True):
-                hashes = change.staged_digest + block.content_hash
-                change.staged_digest = xxhash.xxh3_128_digest(hashes) if change.staged_digest else hashes
-                change.staged_block_count += 1
+                add_staged_block(change, block)
                 summary.arguments_digest = xxhash.xxh3_128_digest(summary.arguments_digest + row_hash)
         if not metadata:
             change.metadata = batches[0].new_table_metadata
@@ -325,31 +308,3 @@ class Append:
     async def _refresh_state(self) -> None:
         self._state = await self._read_latest_table()
         self._cache.set_state(self._job.database, self._table, self._state)
-
-    async def _read_latest_table(self) -> TableState:
-        snapshot = (await self._send_read(Request(get_snapshot=GetSnapshot()))).snapshot
-        try:
-            return (await self._read_table(snapshot.version))._replace(restore_version=snapshot.restore_version)
-        except VersionExpiredError:
-            return await self._read_latest_table()
-
-    async def _read_table(self, version: int) -> TableState:
-        try:
-            listing = await self._send_read(
-                Request(list_blocks=ListBlocks(version=version, table=self._table, limit=1))
-            )
-        except NotFoundError as error:
-            if error.code == "TABLE_NOT_FOUND":
-                return TableState(version)
-            raise
-        check_typed_table(self._table, listing.block_page.table.metadata)
-        return TableState(version, listing.block_page.table.metadata, listing.block_page.table_generation)
-
-    async def _send_read(self, request: Request) -> Response:
-        request.database = self._job.database
-        return await self._job.router.send_read(request)
-
-    async def _send_transaction_call(self, request: Request) -> Response:
-        """Like a read, such a call commits nothing whatever its outcome."""
-        request.request_id = self._job.router.generate_request_id()
-        return await self._send_read(request)

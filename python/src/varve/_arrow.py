@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from varve._frames import Frame, convert_to_arrow
 from varve._types import cast_columns, estimate_null_bytes, has_shifted_offsets, map_leaf_types
+from varve.v1.rows_pb2 import RowPage
 
 _SMALL_FRAME_BYTES = 64 << 10
 _MAX_CHUNK_BYTES = 3_400_000
@@ -143,8 +144,8 @@ def _combine_batches(table: pa.Table | pa.RecordBatch) -> pa.RecordBatch:
     )
 
 
-def decompress_batch(frame: bytes) -> pa.RecordBatch:
-    return pa.ipc.open_stream(pa.CompressedInputStream(pa.BufferReader(frame), "zstd")).read_next_batch()
+def decompress_batch(page: RowPage) -> pa.RecordBatch:
+    return pa.ipc.open_stream(pa.decompress(page.compressed_rows, page.uncompressed_size, "zstd")).read_next_batch()
 
 
 def _get_plain_type(source: pa.DataType) -> pa.DataType:

@@ -1,14 +1,15 @@
-"""Rule R19: a drop names the database that its caller saw."""
+"""Rule R19: a removal names the database or the tag that its caller saw."""
 
 from varve._job import Job
 from varve.errors import VersionConflictError, create_rejection
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
 from varve.v1.commit_pb2 import DropDatabase
+from varve.v1.history_pb2 import DeleteTag
 from varve.v1.read_pb2 import GetSnapshot
 from varve.v1.service_pb2 import Request
 
-# No database reaches this version.
+# No database reaches this version, and no tag this id.
 _ABSENT_VERSION = (1 << 63) - 1
 
 
@@ -31,4 +32,18 @@ async def drop_by_name(job: Job) -> CommitResult:
             f"Database '{job.database}' did not exist during this call. The one that was created since is unchanged"
         )
         failure = failures.Failure(code=failures.DATABASE_NOT_FOUND, outcome_class=failures.REFUSED, message=message)
+        raise create_rejection(failure) from None
+
+
+async def delete_tag_by_name(job: Job, name: str) -> CommitResult:
+    """Like `drop_by_name`, for a tag."""
+    read = Request(get_snapshot=GetSnapshot(tag=name))
+    tag = await job.send_first_read(read, failures.DATABASE_NOT_FOUND, failures.TAG_NOT_FOUND)
+    try:
+        return await job.run_mutation(
+            Request(delete_tag=DeleteTag(name=name, tag_id=tag.snapshot.tag_id or _ABSENT_VERSION))
+        )
+    except VersionConflictError:
+        message = f"Tag '{name}' did not exist during this call. The one that was created since is unchanged"
+        failure = failures.Failure(code=failures.TAG_NOT_FOUND, outcome_class=failures.REFUSED, message=message)
         raise create_rejection(failure) from None

@@ -1,12 +1,13 @@
 """Starts DuckDB, and has it plan a query so that a node can tell which rows the query needs."""
 
+import contextlib
 import json
 import re
 import tempfile
 import threading
 import uuid
 from collections.abc import Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any
 
 import duckdb
@@ -14,6 +15,7 @@ import pyarrow as pa
 
 from varve._runner import complete_coroutine
 from varve._scan import TableReader
+from varve._threads import start_thread
 from varve._types import map_leaf_types
 
 # These two are those of io.varve.table.DuckDbPlan, which explains them.
@@ -51,9 +53,7 @@ class DuckDb:
         with cls._lock:
             prepared = cls._next
             if cls._has_opened:
-                executor = ThreadPoolExecutor(1, "varve-sql")
-                cls._next = executor.submit(cls)
-                executor.shutdown(wait=False)
+                cls._next = start_thread(cls)
             cls._has_opened = True
         return cls() if prepared is None or prepared.exception() else prepared.result()
 
@@ -64,6 +64,17 @@ class DuckDb:
 
 def get_input_type(source: pa.DataType) -> pa.DataType:
     return map_leaf_types(source, lambda leaf: _INPUT_TYPES.get(leaf, leaf))
+
+
+def normalize_type(sql_type: str) -> str:
+    """Returns the canonical name of an SQL type, such as BIGINT for int8."""
+    with contextlib.closing(DuckDb()) as database:
+        try:
+            return str(database.connection.sqltype(sql_type))
+        except duckdb.Error as error:
+            raise ValueError(
+                f"'{sql_type}' is not an SQL type such as BIGINT, DECIMAL(12,2), VARCHAR or DATE"
+            ) from error
 
 
 def quote_name(name: str) -> str:

@@ -167,11 +167,11 @@ class Job:
                 message = "This client resolved the key before the call had read its log position; run the job again"
                 raise SupersededError(Failure(code=failures.SUPERSEDED, message=message))
 
-    async def send_first_read(self, request: Request, accepted_code: int | None = None) -> Response:
-        """Sends a read that precedes the first attempt. Any failure but `accepted_code` ends the run."""
+    async def send_first_read(self, request: Request, *accepted_codes: int) -> Response:
+        """Sends a read that precedes the first attempt. Any failure but `accepted_codes` ends the run."""
         request.database = self.database
         response = await self._send_request(request)
-        if response.HasField("failure") and response.failure.code != accepted_code:
+        if response.HasField("failure") and response.failure.code not in accepted_codes:
             is_uncertain = self.is_repeatable and response.failure.outcome_class != failures.INVALID
             raise self._create_uncertain_error(response.failure) if is_uncertain else create_rejection(response.failure)
         return response

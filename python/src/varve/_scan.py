@@ -3,7 +3,7 @@
 import copy
 import functools
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 
 import pyarrow as pa
@@ -11,6 +11,7 @@ import pyarrow as pa
 from varve._arrow import decompress_batch
 from varve._iterators import AsyncResultIterator, ResultIterator
 from varve._runner import BlockingRunner, Runner, complete_coroutine
+from varve._threads import run_in_thread
 from varve._types import estimate_null_bytes
 from varve.errors import InvalidRequestError
 from varve.v1.failure_pb2 import INVALID_ARGUMENT, Failure
@@ -19,8 +20,9 @@ from varve.v1.read_pb2 import BlockDescriptor, ListBlocks
 from varve.v1.rows_pb2 import ReadRows
 from varve.v1.service_pb2 import Request
 
-_MAX_PREFETCH_BYTES = 32 << 20
-_MAX_PREFETCH_BLOCK_COUNT = 32
+_MAX_PREFETCH_BYTES = 96 << 20
+_MAX_PREFETCH_BLOCK_COUNT = 48
+_MAX_INLINE_PAGE_BYTES = 256 << 10
 _MAX_NULL_BYTES = 16 << 20
 _MAX_PLAN_LENGTH = 2 << 20
 
@@ -63,7 +65,7 @@ class TableReader:
         if self._schema is None:
             check_typed_table(self.table, await self.get_metadata())
             response = await self._runner.send_read(self._create_read(block_id=0, columns=[]))
-            self._schema = decompress_batch(response.row_page.compressed_rows).schema
+            self._schema = decompress_batch(response.row_page).schema
         return self._schema if columns is None else pa.schema(map(self._schema.field, columns))
 
     async def apply_plan(self, plan: str, stub_name: str) -> None:
@@ -94,38 +96,69 @@ class TableReader:
     def scan_columns(self, columns: Sequence[str] | None) -> AsyncResultIterator[pa.RecordBatch]:
         return AsyncResultIterator(self._generate_batches(columns))
 
+    async def read_blocks(
+        self, blocks: Iterable[BlockDescriptor], columns: Sequence[str]
+    ) -> AsyncGenerator[tuple[BlockDescriptor, Iterator[pa.RecordBatch]], None]:
+        """Yields each of `blocks` with all of its rows, even those that a plan does not need."""
+
+        async def generate_blocks() -> AsyncGenerator[BlockDescriptor, None]:
+            for block in blocks:
+                yield block
+
+        async for read in self._prefetch_blocks(generate_blocks(), await self.get_schema(columns), None):
+            yield read
+
     async def _generate_batches(self, columns: Sequence[str] | None) -> AsyncGenerator[pa.RecordBatch, None]:
         schema = await self.get_schema(columns)
-        reads: deque[tuple[int, Future[list[pa.RecordBatch]]]] = deque()
-        column_share = len(schema) / len(await self.get_schema())
-        async for block in self.list_blocks():
-            if not schema.names:
+        if not schema.names:
+            async for block in self.list_blocks():
                 yield _create_batch_without_columns(_get_row_count(block))
-                continue
-            read = self._runner.session.start_call(functools.partial(self._read_block, block, schema.names))
-            reads.append((int(block.uncompressed_size * column_share), read))
-            while len(reads) > _MAX_PREFETCH_BLOCK_COUNT or sum(size for size, _ in reads) > _MAX_PREFETCH_BYTES:
-                for batch in _add_null_columns(await self._runner.wait_for_future(reads.popleft()[1]), schema):
-                    yield batch
-        while reads:
-            for batch in _add_null_columns(await self._runner.wait_for_future(reads.popleft()[1]), schema):
+            return
+        async for _, batches in self._prefetch_blocks(self.list_blocks(), schema, self._filter):
+            for batch in batches:
                 yield batch
 
-    async def _read_block(self, block: BlockDescriptor, columns: list[str]) -> list[pa.RecordBatch]:
+    async def _prefetch_blocks(
+        self, blocks: AsyncIterator[BlockDescriptor], schema: pa.Schema, row_filter: KeyFilter | None
+    ) -> AsyncGenerator[tuple[BlockDescriptor, Iterator[pa.RecordBatch]], None]:
+        reads: deque[tuple[BlockDescriptor, Future[list[pa.RecordBatch]]]] = deque()
+        max_block_bytes = _MAX_PREFETCH_BYTES * len(await self.get_schema()) / len(schema)
+
+        async def finish_read() -> tuple[BlockDescriptor, Iterator[pa.RecordBatch]]:
+            block, read = reads.popleft()
+            return block, _add_null_columns(await self._runner.wait_for_future(read), schema)
+
+        async for block in blocks:
+            read_block = functools.partial(self._read_block, block, schema.names, row_filter)
+            reads.append((block, self._runner.session.start_call(read_block)))
+            while (
+                len(reads) > _MAX_PREFETCH_BLOCK_COUNT
+                or sum(read[0].uncompressed_size for read in reads) > max_block_bytes
+            ):
+                yield await finish_read()
+        while reads:
+            yield await finish_read()
+
+    async def _read_block(
+        self, block: BlockDescriptor, columns: list[str], row_filter: KeyFilter | None
+    ) -> list[pa.RecordBatch]:
         batches: list[pa.RecordBatch] = []
         request = self._create_read(block.id, columns)
         read = request.read_rows
-        if self._filter is not None:
-            read.filter.CopyFrom(self._filter)
-        if block.HasField("head") and (self._filter is not None or len(columns) < len(self._schema or ())):
+        if row_filter is not None:
+            read.filter.CopyFrom(row_filter)
+        if block.HasField("head") and (row_filter is not None or len(columns) < len(self._schema or ())):
             read.head.CopyFrom(block.head)
         row_count = _get_row_count(block)
         while read.first_row < row_count:
             page = (await self._runner.session.router.send_read(request)).row_page
             row_count = page.total_row_count
-            if not page.compressed_rows:
+            if not page.uncompressed_size:
                 return [_create_batch_without_columns(row_count)]
-            batches.append(decompress_batch(page.compressed_rows))
+            # One thread decompresses less than the nodes send.
+            decompress = functools.partial(decompress_batch, page)
+            is_large = page.uncompressed_size > _MAX_INLINE_PAGE_BYTES
+            batches.append(await run_in_thread(decompress) if is_large else decompress())
             read.first_row += batches[-1].num_rows
         return batches
 

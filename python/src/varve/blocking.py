@@ -14,7 +14,7 @@ from varve._iterators import ResultIterator
 from varve._runner import BlockingRunner, complete_coroutine
 from varve.aio.client import create_session
 from varve.aio.commit import CommitChanges
-from varve.results import BlockInfo, CommitResult
+from varve.results import BlockInfo, CommitResult, VersionInfo
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -71,6 +71,14 @@ class Table(_Wrapper[aio.Table]):
 
     append = _make_blocking(aio.Table.append)
     append_async = _make_blocking(aio.Table._start_append)
+    upsert = _make_blocking(aio.Table.upsert)
+    replace = _make_blocking(aio.Table.replace)
+    delete = _make_blocking(aio.Table.delete)
+    add_column = _make_blocking(aio.Table.add_column)
+    widen_column = _make_blocking(aio.Table.widen_column)
+    rename_column = _make_blocking(aio.Table.rename_column)
+    drop_column = _make_blocking(aio.Table.drop_column)
+    set_sort_key = _make_blocking(aio.Table.set_sort_key)
 
 
 class CommitBuilder(CommitChanges):
@@ -95,6 +103,15 @@ class Database(_Wrapper[aio.Database]):
     sql = _make_blocking(aio.Database.sql)
     get_outcome = _make_blocking(aio.Database.get_outcome)
     resolve = _make_blocking(aio.Database.resolve)
+    list_tables = _make_blocking(aio.Database.list_tables)
+    list_tags = _make_blocking(aio.Database.list_tags)
+    create_tag = _make_blocking(aio.Database.create_tag)
+    delete_tag = _make_blocking(aio.Database.delete_tag)
+    restore = _make_blocking(aio.Database.restore)
+
+    def list_history(self, *, min_version: int = 0, max_version: int | None = None) -> Iterator[VersionInfo]:
+        """Lists the retained versions of an inclusive range, the newest first."""
+        return ResultIterator(self._delegate.list_history(min_version=min_version, max_version=max_version))
 
     def get_table(self, name: str) -> Table:
         return Table(self._delegate.get_table(name))

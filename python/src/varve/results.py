@@ -1,10 +1,11 @@
 """The values that calls return."""
 
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 from datetime import UTC, datetime
 from typing import Self
 
-from varve.v1.commit_pb2 import CommitReceipt
+from varve.v1.commit_pb2 import CommitReceipt, JobSummary
+from varve.v1.read_pb2 import Manifest
 
 
 def convert_time(time_ms: int) -> datetime:
@@ -30,6 +31,51 @@ class CommitResult:
         return cls(
             receipt.version, replayed, undone, convert_time(receipt.commit_time_ms), receipt.request_id, block_ids
         )
+
+
+@dataclass(frozen=True, slots=True)
+class ChangeResult(CommitResult):
+    """The result of an upsert, a replacement or a delete. A delete of no row makes no version, and has the latest."""
+
+    deleted_row_count: int = 0
+    """It includes the rows that an upsert replaced."""
+
+    @classmethod
+    def from_commit(cls, commit: CommitResult, summary: JobSummary) -> Self:
+        return cls(*(*astuple(commit), *summary.result[:1]))
+
+
+@dataclass(frozen=True, slots=True)
+class VersionInfo:
+    version: int
+    commit_time: datetime
+    message: str
+    request_id: str
+    idempotency_key: str | None
+    tables: tuple[str, ...]
+    """The tables that the version changed. A restore names none."""
+    restored_version: int | None
+
+    @classmethod
+    def from_manifest(cls, manifest: Manifest) -> Self:
+        return cls(
+            manifest.version,
+            convert_time(manifest.commit_time_ms),
+            manifest.message,
+            manifest.request_id,
+            manifest.idempotency_key or None,
+            tuple(delta.table for delta in manifest.tables),
+            manifest.restored_version if manifest.HasField("restored_version") else None,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class TagInfo:
+    name: str
+    version: int
+    create_time: datetime
+    id: int
+    """It tells the tag from every earlier and later one with its name."""
 
 
 @dataclass(frozen=True, slots=True)

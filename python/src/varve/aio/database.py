@@ -1,17 +1,20 @@
 """A handle to one database."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 
 from varve._append import MetadataCache
+from varve._drop import delete_tag_by_name
+from varve._iterators import AsyncResultIterator
 from varve._job import Outcome, send_lookup
 from varve._runner import Runner
 from varve.aio.commit import CommitBuilder
 from varve.aio.snapshot import Snapshot, read_offset
 from varve.aio.table import Table
-from varve.results import convert_time
+from varve.results import CommitResult, TagInfo, VersionInfo, convert_time
 from varve.rows import Rows
-from varve.v1.read_pb2 import GetSnapshot
+from varve.v1.history_pb2 import CreateTag, DeleteTag, ListTags, Restore
+from varve.v1.read_pb2 import GetSnapshot, ListHistory
 from varve.v1.service_pb2 import GetOutcome, Request, Resolve
 
 
@@ -48,6 +51,59 @@ class Database:
         """Runs `Snapshot.sql` on the latest version."""
         return await (await self.get_snapshot()).sql(query, parameters)
 
+    async def list_tables(self) -> list[str]:
+        """Returns the names of the latest version's tables."""
+        return await (await self.get_snapshot()).list_tables()
+
+    def list_history(self, *, min_version: int = 0, max_version: int | None = None) -> AsyncResultIterator[VersionInfo]:
+        """Lists the retained versions of an inclusive range, the newest first."""
+        return AsyncResultIterator(
+            self._generate_history(ListHistory(min_version=min_version, max_version=max_version))
+        )
+
+    async def list_tags(self) -> list[TagInfo]:
+        request = Request(database=self.name, list_tags=ListTags())
+        tags: list[TagInfo] = []
+        while True:
+            page = (await self._runner.send_read(request)).tag_page
+            tags += (TagInfo(tag.name, tag.version, convert_time(tag.create_time_ms), tag.tag_id) for tag in page.tags)
+            if not page.has_more:
+                return tags
+            request.list_tags.after_name = page.tags[-1].name
+
+    async def create_tag(
+        self, name: str, version: int, *, request_id: str | None = None, timeout: float | None = None
+    ) -> CommitResult:
+        """Names `version`, which then does not expire. The result has that version."""
+        job = self._runner.create_job(self.name, None, request_id, timeout)
+        request = Request(create_tag=CreateTag(name=name, version=version))
+        return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
+
+    async def delete_tag(
+        self, name: str, *, tag_id: int | None = None, request_id: str | None = None, timeout: float | None = None
+    ) -> CommitResult:
+        """Deletes the tag that this call finds. With `tag_id`, another id raises `VersionConflictError`."""
+        job = self._runner.create_job(self.name, None, request_id, timeout)
+        if tag_id is None:
+            return await self._runner.run_mutation(job, lambda: delete_tag_by_name(job, name))
+        request = Request(delete_tag=DeleteTag(name=name, tag_id=tag_id))
+        return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
+
+    async def restore(
+        self,
+        version: int,
+        *,
+        expected_version: int | None = None,
+        idempotency_key: str | None = None,
+        request_id: str | None = None,
+        message: str = "",
+        timeout: float | None = None,
+    ) -> CommitResult:
+        """Commits a new version with the content of `version`, if the latest one is `expected_version`."""
+        job = self._runner.create_job(self.name, idempotency_key, request_id, timeout)
+        request = Request(restore=Restore(version=version, expected_version=expected_version, message=message))
+        return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
+
     async def get_outcome(self, *, idempotency_key: str | None = None, request_id: str | None = None) -> Outcome:
         """Looks up the key if there is one, and otherwise the id."""
         return await self._send_lookup(
@@ -61,6 +117,15 @@ class Database:
         return await self._send_lookup(
             Request(idempotency_key=idempotency_key, request_id=request_id, resolve=Resolve())
         )
+
+    async def _generate_history(self, listing: ListHistory) -> AsyncGenerator[VersionInfo, None]:
+        while True:
+            page = (await self._runner.send_read(Request(database=self.name, list_history=listing))).history_page
+            for manifest in page.manifests:
+                yield VersionInfo.from_manifest(manifest)
+            if not page.has_more or page.manifests[-1].version == 0:
+                return
+            listing.max_version = page.manifests[-1].version - 1
 
     async def _send_lookup(self, request: Request) -> Outcome:
         request.database = self.name

@@ -1,17 +1,31 @@
-"""Appends to a typed table."""
+"""Changes a typed table."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from typing import TypedDict, Unpack
 
 from varve._append import Append, MetadataCache, RefusedAppend
 from varve._arrow import is_small_frame
 from varve._call import CommitFuture
+from varve._change import SchemaChange
 from varve._columns import ColumnBindings
 from varve._frames import Frame
 from varve._job import Job
+from varve._rewrite import Rewrite
 from varve._runner import Runner
-from varve.results import CommitResult
+from varve.results import ChangeResult, CommitResult
 from varve.v1.commit_pb2 import Commit
+from varve.v1.prepare_pb2 import ChangeSchema, SortKey
+
+
+class WriteOptions(TypedDict, total=False):
+    """The keyword arguments of `Table.append`."""
+
+    idempotency_key: str | None
+    request_id: str | None
+    offsets: Mapping[str, tuple[int, int]] | None
+    message: str
+    timeout: float | None
 
 
 class Table:
@@ -59,6 +73,75 @@ class Table:
         append = await self._runner.run_function(create_append)
         return await self._runner.run_mutation(job, append.commit_rows, append.byte_count)
 
+    async def upsert(self, frame: Frame, key: Sequence[str], **options: Unpack[WriteOptions]) -> ChangeResult:
+        """Like `append`, but each row replaces all rows that have its values in the columns `key`."""
+        return await self._rewrite_rows(_check_frame(frame), key or (), None, options)
+
+    async def replace(self, frame: Frame, where: str, **options: Unpack[WriteOptions]) -> ChangeResult:
+        """Like `append`, but the same version deletes the existing rows for which the SQL predicate `where` is true."""
+        return await self._rewrite_rows(_check_frame(frame), None, _check_predicate(where), options)
+
+    async def delete(self, where: str, **options: Unpack[WriteOptions]) -> ChangeResult:
+        """Deletes the rows for which the SQL predicate `where` is true. It takes the options of `append`."""
+        return await self._rewrite_rows(None, None, _check_predicate(where), options)
+
+    async def add_column(self, name: str, sql_type: str, **options: Unpack[WriteOptions]) -> CommitResult:
+        """Adds a last column, which is null in existing rows. No change of the schema rewrites a block."""
+        type_name = await self._runner.run_function(lambda: _normalize_type(sql_type))
+        return await self._change_schema(ChangeSchema(column=name, added_type=type_name), options)
+
+    async def widen_column(self, name: str, sql_type: str, **options: Unpack[WriteOptions]) -> CommitResult:
+        """Gives a column a type that holds every value of its own."""
+        type_name = await self._runner.run_function(lambda: _normalize_type(sql_type))
+        return await self._change_schema(ChangeSchema(column=name, widened_type=type_name), options)
+
+    async def rename_column(self, old_name: str, new_name: str, **options: Unpack[WriteOptions]) -> CommitResult:
+        return await self._change_schema(ChangeSchema(column=old_name, new_name=new_name), options)
+
+    async def drop_column(self, name: str, **options: Unpack[WriteOptions]) -> CommitResult:
+        """Hides a column. Its values stay in each block until that is rewritten."""
+        return await self._change_schema(ChangeSchema(column=name, drop=True), options)
+
+    async def set_sort_key(self, columns: Sequence[str], **options: Unpack[WriteOptions]) -> CommitResult:
+        """Makes later compactions sort rows by `columns`. An empty list removes the sort key."""
+        sort_key = SortKey(columns=[columns] if isinstance(columns, str) else columns)
+        return await self._change_schema(ChangeSchema(sort_key=sort_key), options)
+
+    async def _change_schema(self, change: ChangeSchema, options: WriteOptions) -> CommitResult:
+        job, commit = self._create_job(options)
+        return await self._runner.run_mutation(job, SchemaChange(job, commit, change).commit_change)
+
+    async def _rewrite_rows(
+        self, frame: Frame | None, key: Sequence[str] | None, predicate: str | None, options: WriteOptions
+    ) -> ChangeResult:
+        job, commit = self._create_job(options)
+        create_rewrite = functools.partial(
+            Rewrite, job, self._runner.session, self._bindings, commit, frame, key, predicate
+        )
+        try:
+            rewrite = await self._runner.run_function(create_rewrite)
+        except (TypeError, ValueError) as error:
+            if job.is_repeatable:
+                await self._runner.run_mutation(job, RefusedAppend(job, commit, error).commit_rows)
+            raise
+        result = await self._runner.run_mutation(job, rewrite.commit_change, rewrite.byte_count)
+        assert isinstance(result, ChangeResult)
+        return result
+
+    def _create_job(self, options: WriteOptions) -> tuple[Job, Commit]:
+        if unknown_names := options.keys() - WriteOptions.__optional_keys__:
+            raise TypeError(f"Unexpected keyword arguments {sorted(unknown_names)}")
+        key, request_id, offsets = options.get("idempotency_key"), options.get("request_id"), options.get("offsets")
+        job = self._runner.create_job(self._database, key, request_id, options.get("timeout"), bool(offsets))
+        return job, self._create_commit(offsets, options.get("message", ""))
+
+    def _create_commit(self, offsets: Mapping[str, tuple[int, int]] | None, message: str) -> Commit:
+        commit = Commit(message=message)
+        commit.changes.add(table=self.name)
+        for name, (expected_value, value) in sorted((offsets or {}).items()):
+            commit.offsets.add(name=name, expected_value=expected_value, value=value)
+        return commit
+
     async def _start_append(
         self,
         frame: Frame,
@@ -77,13 +160,28 @@ class Table:
     def _create_append(
         self, job: Job, frame: Frame, offsets: Mapping[str, tuple[int, int]] | None, message: str
     ) -> Append | RefusedAppend:
-        commit = Commit(message=message)
-        commit.changes.add(table=self.name)
-        for name, (expected_value, value) in sorted((offsets or {}).items()):
-            commit.offsets.add(name=name, expected_value=expected_value, value=value)
+        commit = self._create_commit(offsets, message)
         try:
             return Append(job, self._cache, self._bindings, commit, frame)
         except (TypeError, ValueError) as error:
             if not job.is_repeatable:
                 raise
             return RefusedAppend(job, commit, error)
+
+
+def _check_frame(frame: Frame | None) -> Frame:
+    if frame is None:
+        raise TypeError("frame is None; expected a data frame")
+    return frame
+
+
+def _check_predicate(where: object) -> str:
+    if not isinstance(where, str):
+        raise TypeError(f"where is a {type(where).__name__}; expected the text of an SQL predicate")
+    return where
+
+
+def _normalize_type(sql_type: str) -> str:
+    from varve._duckdb import normalize_type
+
+    return normalize_type(sql_type)

@@ -54,9 +54,11 @@ class ReadRows(_message.Message):
     def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., block_id: _Optional[int] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., first_row: _Optional[int] = ..., filter: _Optional[_Union[_filter_pb2.KeyFilter, _Mapping]] = ..., head: _Optional[_Union[_commit_pb2.StoredRange, _Mapping]] = ...) -> None: ...
 
 class RowPage(_message.Message):
-    __slots__ = ("compressed_rows", "total_row_count")
+    __slots__ = ("compressed_rows", "total_row_count", "uncompressed_size")
     COMPRESSED_ROWS_FIELD_NUMBER: _ClassVar[int]
     TOTAL_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
     compressed_rows: bytes
     total_row_count: int
-    def __init__(self, compressed_rows: _Optional[bytes] = ..., total_row_count: _Optional[int] = ...) -> None: ...
+    uncompressed_size: int
+    def __init__(self, compressed_rows: _Optional[bytes] = ..., total_row_count: _Optional[int] = ..., uncompressed_size: _Optional[int] = ...) -> None: ...

@@ -11,9 +11,11 @@ import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockPage;
+import io.varve.protocol.v1.ChangeSchema;
 import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.EncodedRows;
 import io.varve.protocol.v1.KeyFilter;
+import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.ReadRows;
 import io.varve.protocol.v1.RowPage;
 import io.varve.table.ColumnType.Kind;
@@ -64,33 +66,85 @@ public final class RowCodec {
     /** Encodes {@code rows} for the table with {@code tableMetadata}, or for a new table if that is empty. */
     public static EncodedRows encodeRows(ByteString tableMetadata, ByteString rows) {
         return runWithAllocator(rows.size(), allocator -> {
-            WorkMeter.reserveBytes(rows.size());
-            List<ArrowArray> arrays = List.copyOf(ArrowBlock.parseContent(rows.toByteArray(), rows.size())
-                    .getColumns()
-                    .values());
-            arrays.forEach(RowCodec::checkArray);
-            TableSchema source = ArrowRows.inferSchema(
-                    new Schema(arrays.stream().map(ArrowArray::field).toList()), ArrowRows.NO_DICTIONARIES);
-            StoredSchema schema = tableMetadata.isEmpty() ? createSchema(source) : parseSchema(tableMetadata);
-            List<Column> stored = Streams.zip(
-                            source.columns().stream(),
-                            arrays.stream(),
-                            (column, array) -> selectStoredColumn(schema, column, hasOnlyNulls(array)))
-                    .toList();
+            List<ArrowArray> arrays = parseRows(rows);
+            StoredSchema schema =
+                    tableMetadata.isEmpty() ? createSchema(inferSchema(arrays)) : parseSchema(tableMetadata);
             EncodedRows.Builder result = EncodedRows.newBuilder();
             if (tableMetadata.isEmpty()) {
                 result.setNewTableMetadata(UnsafeByteOperations.unsafeWrap(schema.toMetadata()));
             }
-            try (VectorSchemaRoot converted = ArrowRows.createRows(
-                    stored,
-                    arrays.get(0).length(),
-                    allocator,
-                    (target, index) -> convertArray(
-                            arrays.get(index), target, stored.get(index).type()))) {
-                BlockBuilder.encodeBlocks(converted, stored, allocator).forEach(block -> addBlock(result, block));
-            }
+            encodeArrays(arrays, selectStoredColumns(schema, arrays), allocator)
+                    .forEach(block -> result.addBlocks(describeBlock(block))
+                            .addRowHashes(UnsafeByteOperations.unsafeWrap(
+                                    HexFormat.of().parseHex(block.hashRows()))));
             return result.build();
         });
+    }
+
+    /** Returns the metadata that results from {@code change}. */
+    public static ByteString changeSchema(ChangeSchema change) {
+        return runWithAllocator(0, allocator -> {
+            StoredSchema schema = parseSchema(change.getTableMetadata());
+            String column = change.getColumn();
+            StoredSchema changed = switch (change.getChangeCase()) {
+                case ADDED_TYPE -> schema.addColumn(new Column(column, new ColumnType(change.getAddedType())));
+                case WIDENED_TYPE -> schema.widenColumn(column, new ColumnType(change.getWidenedType()));
+                case NEW_NAME -> schema.renameColumn(column, change.getNewName());
+                case DROP -> schema.dropColumn(column);
+                case SORT_KEY -> schema.withSortKey(change.getSortKey().getColumnsList());
+                case CHANGE_NOT_SET -> throw new IllegalArgumentException("the request has no change");
+            };
+            return UnsafeByteOperations.unsafeWrap(changed.toMetadata());
+        });
+    }
+
+    /** Like {@link #encodeRows}, but each column gets its present type, whatever its values. */
+    static List<EncodedBlock> encodeInTableTypes(StoredSchema schema, ByteString rows) {
+        return runWithAllocator(rows.size(), allocator -> {
+            List<ArrowArray> arrays = parseRows(rows);
+            // This checks that the values suit their columns.
+            selectStoredColumns(schema, arrays);
+            List<Column> stored = arrays.stream()
+                    .map(array -> schema.findStoredColumn(
+                                    schema.schema().getColumn(array.field().getName()))
+                            .orElseThrow())
+                    .toList();
+            return encodeArrays(arrays, stored, allocator);
+        });
+    }
+
+    private static List<ArrowArray> parseRows(ByteString rows) {
+        WorkMeter.reserveBytes(rows.size());
+        List<ArrowArray> arrays = List.copyOf(ArrowBlock.parseContent(rows.toByteArray(), rows.size())
+                .getColumns()
+                .values());
+        arrays.forEach(RowCodec::checkArray);
+        return arrays;
+    }
+
+    private static TableSchema inferSchema(List<ArrowArray> arrays) {
+        return ArrowRows.inferSchema(
+                new Schema(arrays.stream().map(ArrowArray::field).toList()), ArrowRows.NO_DICTIONARIES);
+    }
+
+    private static List<Column> selectStoredColumns(StoredSchema schema, List<ArrowArray> arrays) {
+        return Streams.zip(
+                        inferSchema(arrays).columns().stream(),
+                        arrays.stream(),
+                        (column, array) -> selectStoredColumn(schema, column, hasOnlyNulls(array)))
+                .toList();
+    }
+
+    private static List<EncodedBlock> encodeArrays(
+            List<ArrowArray> arrays, List<Column> stored, BufferAllocator allocator) {
+        try (VectorSchemaRoot converted = ArrowRows.createRows(
+                stored,
+                arrays.get(0).length(),
+                allocator,
+                (target, index) -> convertArray(
+                        arrays.get(index), target, stored.get(index).type()))) {
+            return BlockBuilder.encodeBlocks(converted, stored, allocator);
+        }
     }
 
     /** Returns {@code page} without the blocks whose bounds exclude all rows of {@code filter}. */
@@ -229,6 +283,7 @@ public final class RowCodec {
         byte[] frame = BlockCodec.compressContent(content);
         return RowPage.newBuilder()
                 .setCompressedRows(UnsafeByteOperations.unsafeWrap(frame))
+                .setUncompressedSize(content.length)
                 .build();
     }
 
@@ -289,7 +344,7 @@ public final class RowCodec {
         field.getChildren().forEach(RowCodec::checkLayout);
     }
 
-    private static StoredSchema parseSchema(ByteString metadata) {
+    static StoredSchema parseSchema(ByteString metadata) {
         checkArgument(
                 metadata.size() <= Limits.MAX_TABLE_METADATA_BYTES,
                 "the table metadata has %s bytes; the limit is %s",
@@ -352,11 +407,11 @@ public final class RowCodec {
         }
     }
 
-    private static void addBlock(EncodedRows.Builder result, EncodedBlock block) {
+    static NewBlock describeBlock(EncodedBlock block) {
         WorkMeter.recordWork(block.content.length);
         WorkMeter.reserveBytes(block.content.length);
-        result.addBlocks(BlockCodec.compressBlock(block.content, BlockSections::compressContent)
-                        .setMetadata(UnsafeByteOperations.unsafeWrap(block.metadata)))
-                .addRowHashes(UnsafeByteOperations.unsafeWrap(HexFormat.of().parseHex(block.hashRows())));
+        return BlockCodec.compressBlock(block.content, block.getCompressor())
+                .setMetadata(UnsafeByteOperations.unsafeWrap(block.metadata))
+                .build();
     }
 }

@@ -72,6 +72,9 @@ public final class RequestValidator {
                         request.getPlanScan().getDuckdbPlan().length(),
                         Limits.MAX_PLAN_LENGTH);
             }
+            case PLAN_UPSERT ->
+                validateName("Table name", request.getPlanUpsert().getTable());
+            case COPY_ROWS -> validateName("Table name", request.getCopyRows().getTable());
             case READ_ROWS -> validateName("Table name", request.getReadRows().getTable());
             case LIST_BLOCKS ->
                 validateName("Table name", request.getListBlocks().getTable());

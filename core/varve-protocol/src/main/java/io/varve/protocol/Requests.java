@@ -54,7 +54,7 @@ public final class Requests {
             case LIST_TAGS, LIST_HOLDS, LIST_OFFSETS, WATCH, ESTIMATE_RELEASE, GET_ERASURE -> Kind.READ;
             case COMMIT_ROWS, RESTORE_PAGE, SET_POLICY -> Kind.MUTATION;
             case LIST_POLICIES, GET_USAGE -> Kind.READ;
-            case ENCODE_ROWS, READ_ROWS, PLAN_SCAN -> Kind.READ;
+            case ENCODE_ROWS, READ_ROWS, PLAN_SCAN, CHANGE_SCHEMA, PLAN_UPSERT, COPY_ROWS -> Kind.READ;
             case GET_LOG_POSITION -> Kind.LEADER_READ;
             case GET_SNAPSHOT, LIST_BLOCKS, READ_BLOCK, GET_OUTCOME, LIST_TABLES, LIST_HISTORY, LIST_DATABASES ->
                 Kind.READ;
@@ -85,6 +85,7 @@ public final class Requests {
                         || request.hasReadBlock()
                         || request.hasEncodeRows()
                         || request.hasReadRows()
+                        || request.hasChangeSchema()
                         || request.hasWatch());
     }
 

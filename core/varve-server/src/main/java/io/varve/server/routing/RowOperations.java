@@ -26,6 +26,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RowPage;
 import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.TableDescriptor;
 import io.varve.table.RowCodec;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,6 +38,7 @@ record RowOperations(FlowControl flowControl) {
 
     static boolean isNeeded(Request request) {
         return request.hasEncodeRows()
+                || request.hasChangeSchema()
                 || request.hasReadRows()
                 || request.getListBlocks().hasFilter();
     }
@@ -57,6 +59,15 @@ record RowOperations(FlowControl flowControl) {
                     APPEND_ACTION,
                     () -> Response.newBuilder()
                             .setEncodedRows(RowCodec.encodeRows(encode.getTableMetadata(), encode.getRows()))
+                            .build());
+        }
+        if (request.hasChangeSchema()) {
+            return runConversion(
+                    task,
+                    "change the schema",
+                    () -> Response.newBuilder()
+                            .setChangedTable(TableDescriptor.newBuilder()
+                                    .setMetadata(RowCodec.changeSchema(request.getChangeSchema())))
                             .build());
         }
         if (request.hasListBlocks()) {

@@ -308,7 +308,11 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
         if (request.hasWatch() || request.hasInternal()) {
             return SMALL_RESPONSE_BYTES;
         }
-        if (request.hasReadBlock() || request.hasReadRows() || request.hasEncodeRows()) {
+        if (request.hasReadBlock()
+                || request.hasReadRows()
+                || request.hasEncodeRows()
+                || request.hasCopyRows()
+                || request.hasPlanUpsert()) {
             return Limits.MAX_BLOCK_METADATA_BYTES + getMaxBlockSize(request);
         }
         return switch (Requests.getKind(request)) {

@@ -1,0 +1,258 @@
+"""Upserts, replaces and deletes rows. Nodes find the keys and copy the blocks, and DuckDB evaluates a predicate."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from varve._arrow import compute_max_row_count, convert_frame, serialize_chunks
+from varve._change import Change
+from varve._columns import ColumnBindings, TableState
+from varve._fingerprint import compute_fingerprint
+from varve._frames import Frame
+from varve._iterators import AsyncResultIterator, ResultIterator
+from varve._job import Job
+from varve._runner import BlockingRunner
+from varve._scan import TableReader
+from varve._session import Session
+from varve._table_job import add_staged_block
+from varve._threads import run_in_thread
+from varve.v1.commit_pb2 import Commit, NewBlock, TableChange, TransactionHandle
+from varve.v1.prepare_pb2 import BlockRemoval, CopyRows, PlanUpsert
+from varve.v1.rows_pb2 import EncodeRows
+from varve.v1.service_pb2 import Request, Response
+from varve.v1.transaction_pb2 import Batch, StageBatch
+
+_CONCURRENCY = 8
+_MAX_KEY_BYTES = 32 << 20
+_MAX_INLINE_BYTES = 4 << 20
+_MAX_INLINE_BLOCK_COUNT = 500
+# Half of a full block. A compaction replaces only smaller ones, unless they have many marks.
+_SMALL_BLOCK_BYTES = 1_800_000
+
+
+def _identify_copy(removal: BlockRemoval) -> bytes:
+    return removal.SerializeToString(deterministic=True)
+
+
+class Rewrite(Change):
+    """The commit adds the new rows, and then the copies of the blocks that it removes.
+
+    Blocks travel in the commit until they exceed a few megabytes, and are then staged. A later attempt keeps the staged
+    ones if it needs all of them. So that it usually does, the copies of small blocks come last.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        session: Session,
+        bindings: ColumnBindings,
+        commit: Commit,
+        frame: Frame | None,
+        key: Sequence[str] | None,
+        predicate: str | None,
+    ) -> None:
+        self._rows = None if frame is None else convert_frame(frame)
+        self._names = () if self._rows is None else tuple(self._rows.schema.names)
+        self._key_indexes = None if key is None else self._find_key_indexes(key)
+        fingerprint = compute_fingerprint(b"", self._rows) if self._rows is not None and job.is_repeatable else None
+        super().__init__(job, commit, ["rewrite", self._names, self._key_indexes, predicate, fingerprint])
+        self.byte_count = 0 if self._rows is None else self._rows.nbytes
+        self._session = session
+        self._bindings = bindings
+        self._predicate = predicate
+        self._is_released = False
+        self._handle: TransactionHandle | None = None
+        self._reset_work(TableState(version=-1))
+
+    def _reset_work(self, state: TableState) -> None:
+        self._state = state
+        self._new_metadata = b""
+        self._new_block_count = 0
+        self._matches: dict[tuple[int, int], tuple[int, bytes]] = {}
+        """By block id and version of its marks: the number of matching rows, and `BlockRemoval.deleted_rows`."""
+        self._staged = TableChange()
+        self._batch_count = 0
+        self._staged_copies: set[bytes] = set()
+        self._pending_rows: list[NewBlock] = []
+        self._pending_copies: dict[bytes, Sequence[NewBlock]] = {}
+
+    def _find_key_indexes(self, key: Sequence[str]) -> list[int]:
+        names = [name.lower() for name in self._names]
+        key = [key] if isinstance(key, str) else key
+        if not key or any(name.lower() not in names for name in key):
+            raise ValueError(f"key is {list(key)}; expected one or more of the frame's columns {list(self._names)}")
+        indexes = list(dict.fromkeys(names.index(name.lower()) for name in key))
+        assert self._rows is not None
+        if (size := self._rows.select(indexes).nbytes) > _MAX_KEY_BYTES:
+            raise ValueError(f"The key columns have {size} bytes; the limit is {_MAX_KEY_BYTES}, so split the frame")
+        return indexes
+
+    async def _prepare_commit(self, state: TableState, commit: Commit) -> int:
+        if self._rows is None:
+            self._check_table_exists(state)
+        names = self._bindings.map_names(self._names, state)
+        self._bindings.bind_names(self._names, state)
+        rows = None if self._rows is None else self._rows.rename_columns(list(names))
+        if self._state.version < 0 or state[1:] != self._state[1:]:
+            await self._start_over(state, rows)
+        change = commit.changes[0]
+        if rows is not None and self._key_indexes is not None:
+            removals, deleted_row_count = await self._plan_upsert(state, rows, self._key_indexes, change)
+        else:
+            removals, deleted_row_count = await self._match_predicate(state) if state.metadata else ([], 0)
+            if rows is not None:
+                # Without bounds, the replacement is ordered with every concurrent upsert and replacement.
+                change.no_insertion.since_version = state.version
+        if not self._staged_copies <= set(map(_identify_copy, removals)):
+            await self._start_over(state, rows)
+        await self._copy_blocks(state, removals)
+        if rows is None and not removals:
+            del commit.changes[:]
+            return 0
+        self._add_blocks(commit, removals)
+        change.expected_metadata = state.metadata
+        if not state.metadata:
+            change.metadata = self._new_metadata
+            change.metadata_required = True
+        return deleted_row_count
+
+    async def _release_resources(self, is_applied: bool) -> None:
+        self._is_released = True
+        if self._handle is not None and not is_applied:
+            await self._abort_transaction(self._handle)
+
+    async def _start_over(self, state: TableState, rows: pa.Table | None) -> None:
+        """Discards all work, and encodes `rows` for the schema of `state`."""
+        if (handle := self._handle) is not None:
+            self._handle = None
+            await self._abort_transaction(handle)
+        self._reset_work(TableState(version=-1))
+        if rows is not None:
+            chunks = serialize_chunks(rows, compute_max_row_count(tuple(rows.schema.names), state.metadata))
+            while group := await run_in_thread(lambda: list(itertools.islice(chunks, _CONCURRENCY))):
+                requests = [
+                    Request(encode_rows=EncodeRows(table_metadata=state.metadata, rows=chunk)) for chunk in group
+                ]
+                for response in await self._send_reads(requests):
+                    self._new_metadata = response.encoded_rows.new_table_metadata
+                    self._new_block_count += len(response.encoded_rows.blocks)
+                    self._pending_rows += response.encoded_rows.blocks
+                await self._stage_excess_blocks()
+        self._state = state
+
+    async def _plan_upsert(
+        self, state: TableState, rows: pa.Table, key_indexes: list[int], change: TableChange
+    ) -> tuple[list[BlockRemoval], int]:
+        keys = rows.select(key_indexes)
+        upsert = PlanUpsert(
+            version=state.version,
+            table=self._table,
+            table_metadata=state.metadata or self._new_metadata,
+            columns=rows.schema.names,
+            key_rows=serialize_chunks(keys, compute_max_row_count(tuple(keys.schema.names), state.metadata)),
+        )
+        plan = (await self._send_read(Request(plan_upsert=upsert))).upsert_plan
+        change.MergeFrom(plan.change)
+        return list(plan.removals), plan.replaced_row_count
+
+    async def _match_predicate(self, state: TableState) -> tuple[list[BlockRemoval], int]:
+        reader = TableReader(
+            BlockingRunner(self._session), self._job.database, state.version, self._table, state.metadata
+        )
+        names, removals, row_count = await run_in_thread(lambda: self._scan_matches(reader))
+        self._bindings.map_names(names, state)
+        self._bindings.bind_names(names, state)
+        return removals, row_count
+
+    def _scan_matches(self, reader: TableReader) -> tuple[tuple[str, ...], list[BlockRemoval], int]:
+        """Returns the predicate's columns, the blocks with a matching row, and the number of those rows."""
+        # Workers that only append and upsert need not load DuckDB.
+        from varve._predicate import Predicate
+
+        with contextlib.closing(Predicate(reader, str(self._predicate))) as predicate:
+            blocks = list(ResultIterator(AsyncResultIterator(reader.list_blocks())))
+            unread = [block for block in blocks if (block.id, block.deletion_vector.version) not in self._matches]
+            for block, batches in ResultIterator(AsyncResultIterator(reader.read_blocks(unread, predicate.columns))):
+                if self._is_released:
+                    raise RuntimeError("The call has ended")
+                matches = pa.concat_arrays([pa.array([], pa.bool_()), *map(predicate.match_rows, batches)])
+                bitmap = b"" if matches.true_count in (0, len(matches)) else _pack_bits(matches)
+                self._matches[block.id, block.deletion_vector.version] = matches.true_count, bitmap
+        removals, row_count = [], 0
+        for block in blocks:
+            match_count, bitmap = self._matches[block.id, block.deletion_vector.version]
+            if match_count:
+                row_count += match_count
+                removals.append(
+                    BlockRemoval(
+                        block_id=block.id,
+                        vector_version=block.deletion_vector.version,
+                        deleted_rows=bitmap,
+                        uncompressed_size=block.uncompressed_size,
+                    )
+                )
+        return tuple(predicate.columns), removals, row_count
+
+    async def _copy_blocks(self, state: TableState, removals: list[BlockRemoval]) -> None:
+        needed = {_identify_copy(removal): removal for removal in removals if removal.deleted_rows}
+        self._pending_copies = {name: blocks for name, blocks in self._pending_copies.items() if name in needed}
+        missing = [name for name in needed if name not in self._staged_copies and name not in self._pending_copies]
+        for is_small in (False, True):
+            names = [name for name in missing if (needed[name].uncompressed_size < _SMALL_BLOCK_BYTES) == is_small]
+            for start in range(0, len(names), _CONCURRENCY):
+                group = names[start : start + _CONCURRENCY]
+                copies = [CopyRows(version=state.version, table=self._table, removal=needed[name]) for name in group]
+                responses = await self._send_reads([Request(copy_rows=copy) for copy in copies])
+                self._pending_copies |= {
+                    name: response.encoded_rows.blocks for name, response in zip(group, responses, strict=True)
+                }
+                await self._stage_excess_blocks()
+            if self._handle is not None and not is_small and names:
+                await self._stage_excess_blocks(max_bytes=0)
+
+    async def _send_reads(self, requests: list[Request]) -> list[Response]:
+        tasks = [asyncio.create_task(self._send_read(request)) for request in requests]
+        try:
+            return await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    def _list_pending_blocks(self) -> list[NewBlock]:
+        return [*self._pending_rows, *itertools.chain.from_iterable(self._pending_copies.values())]
+
+    async def _stage_excess_blocks(self, max_bytes: int = _MAX_INLINE_BYTES) -> None:
+        blocks = self._list_pending_blocks()
+        if sum(block.ByteSize() for block in blocks) <= max_bytes and len(blocks) <= _MAX_INLINE_BLOCK_COUNT:
+            return
+        self._handle = self._handle or await self._begin_transaction()
+        batch = Batch(index=self._batch_count, changes=[TableChange(table=self._table, added_blocks=blocks)])
+        await self._send_transaction_call(Request(stage_batch=StageBatch(transaction=self._handle, batch=batch)))
+        self._batch_count += 1
+        for block in blocks:
+            add_staged_block(self._staged, block)
+        self._staged_copies.update(self._pending_copies)
+        self._pending_rows, self._pending_copies = [], {}
+
+    def _add_blocks(self, commit: Commit, removals: list[BlockRemoval]) -> None:
+        change = commit.changes[0]
+        change.MergeFrom(self._staged)
+        change.added_blocks.extend(self._list_pending_blocks())
+        change.removed_block_ids.extend(removal.block_id for removal in removals)
+        change.removed_vector_versions.extend(removal.vector_version for removal in removals)
+        if self._new_block_count:
+            change.insertion.block_count = self._new_block_count
+        if self._handle is not None:
+            commit.transaction.CopyFrom(self._handle)
+            commit.batch_count = self._batch_count
+            # A refused commit fences its sequence.
+            self._handle.sequence += 1
+
+
+def _pack_bits(values: pa.Array) -> bytes:
+    """`values` has no offset and no null. The unused bits of Arrow's last byte can be anything."""
+    bits = int.from_bytes(values.buffers()[1], "little") & ((1 << len(values)) - 1)
+    return bits.to_bytes((bits.bit_length() + 7) // 8, "little")

@@ -1,0 +1,223 @@
+"""Upserts, replacements, deletes, schema changes, history and tags."""
+
+import asyncio
+import dataclasses
+import os
+import random
+import subprocess
+import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pyarrow as pa
+import pytest
+from local_cluster import LocalCluster
+
+import varve
+from varve._job import Job
+from varve.v1.service_pb2 import Request, Response
+
+
+def read_rows(database: varve.Database) -> list[tuple[object, ...]]:
+    return [tuple(row.values()) for row in database.sql("FROM t ORDER BY ALL").to_arrow().to_pylist()]
+
+
+def create_rows(ids: range | list[int], value: int) -> pa.Table:
+    return pa.table({"id": pa.array(ids, pa.int64()), "value": pa.array([value] * len(ids), pa.int64())})
+
+
+def create_large_rows(ids: range) -> pa.Table:
+    generator = random.Random(ids.start)
+    return pa.table({"id": ids, "payload": [generator.randbytes(1000) for _ in ids]})
+
+
+def run_before_commit(monkeypatch: pytest.MonkeyPatch, action: Callable[[], object]) -> list[Request]:
+    """Runs `action` before the next commit of a change is sent. The result gets that run's commits."""
+    send_attempt = Job.send_attempt
+    jobs: list[Job] = []
+    commits: list[Request] = []
+
+    async def send_after_action(job: Job, request: Request) -> Response:
+        if not jobs:
+            jobs.append(job)
+            await asyncio.to_thread(action)
+        if job is jobs[0]:
+            commits.append(request)
+        return await send_attempt(job, request)
+
+    monkeypatch.setattr(Job, "send_attempt", send_after_action)
+    return commits
+
+
+def test_matches_a_model(database: varve.Database, cluster: LocalCluster) -> None:
+    generator = random.Random(1)
+    table = database.get_table("t")
+    model: list[tuple[int, int]] = []
+    for step in range(40):
+        ids = generator.sample(range(6000), generator.choice([1, 20, 3000]))
+        start = generator.randrange(6000)
+        predicate = f"id BETWEEN {start} AND {start + 900} AND id % 3 <> 0"
+        kept = [row for row in model if not (start <= row[0] <= start + 900 and row[0] % 3)]
+        match generator.choice(["upsert", "upsert", "replace", "delete"]) if step else "upsert":
+            case "upsert":
+                keys = set(ids)
+                kept = [row for row in model if row[0] not in keys]
+                result = table.upsert(create_rows(ids, step), key=["id"])
+            case "replace":
+                result = table.replace(create_rows(ids, step), predicate)
+            case _:
+                result, ids = table.delete(predicate), []
+        assert result.deleted_row_count == len(model) - len(kept)
+        model = sorted(kept + [(row_id, step) for row_id in ids])
+        assert read_rows(database) == model
+        if step % 15 == 14:
+            cluster.run_command("compact", database.name)
+
+
+def test_replays_each_change(database: varve.Database) -> None:
+    table = database.get_table("t")
+    table.append(create_rows(range(10), 0))
+    changes: list[Callable[[str], varve.CommitResult]] = [
+        lambda key: table.upsert(create_rows([1, 20], 1), ["ID"], idempotency_key=key),
+        lambda key: table.replace(create_rows([30], 2), "id BETWEEN 2 AND 4", idempotency_key=key),
+        lambda key: table.delete("value = 0 AND id > 0", idempotency_key=key, offsets={"topic": (0, 5)}),
+        lambda key: table.delete("id = 99", idempotency_key=key),
+        lambda key: table.add_column("note", "int4", idempotency_key=key),
+        lambda key: table.widen_column("note", "decimal(20, 2)", idempotency_key=key),
+        lambda key: table.rename_column("note", "price", idempotency_key=key),
+        lambda key: table.set_sort_key(["id"], idempotency_key=key),
+        lambda key: table.drop_column("value", idempotency_key=key),
+    ]
+    results = [change(f"job-{index}") for index, change in enumerate(changes)]
+    assert [result.version for result in results] == [2, 3, 4, 4, 5, 6, 7, 8, 9]
+    assert [getattr(result, "deleted_row_count", None) for result in results[:4]] == [1, 3, 5, 0]
+    table.append({"id": [99]})
+
+    for index, change in enumerate(changes):
+        assert change(f"job-{index}") == dataclasses.replace(results[index], replayed=True)
+    with pytest.raises(varve.AlreadyCommittedError):
+        table.delete("id = 0", idempotency_key="job-2")
+    assert read_rows(database) == [(0, None), (1, None), (20, None), (30, None), (99, None)]
+    assert database.get_snapshot().get_schema("t").field("price").type == pa.decimal128(20, 2)
+    assert database.get_offset("topic") == 5
+
+
+def test_refuses_invalid_changes(database: varve.Database) -> None:
+    table = database.get_table("t")
+    with pytest.raises(varve.NotFoundError):
+        table.delete("true")
+    table.append(create_rows(range(3), 7))
+    refusals: list[tuple[Callable[[], object], type[Exception], str]] = [
+        (lambda: table.upsert(create_rows([1, 1], 0), ["id"]), varve.InvalidRequestError, "equals an earlier row"),
+        (lambda: table.upsert({"id": [1, None], "value": [1, 2]}, ["id"]), varve.InvalidRequestError, "has a null"),
+        (lambda: table.upsert({"id": [1]}, ["id"]), varve.InvalidRequestError, "lacks column 'value'"),
+        (lambda: table.upsert({"id": [1]}, ["other"], idempotency_key="key"), ValueError, "key is"),
+        (lambda: table.upsert({"id": [1]}, []), ValueError, "key is"),
+        (lambda: table.delete("other = 1", idempotency_key="key"), duckdb.BinderException, "other"),
+        (lambda: table.delete("id IN (SELECT 1)"), duckdb.BinderException, "subquery"),
+        (lambda: table.replace({"other": [1]}, "true"), varve.InvalidRequestError, "other"),
+        (lambda: table.add_column("ID", "DATE"), varve.InvalidRequestError, "already exists"),
+        (lambda: table.add_column("day", "date; SELECT 1"), ValueError, "not an SQL type"),
+        (lambda: table.widen_column("id", "INTEGER"), varve.InvalidRequestError, "Cannot widen"),
+    ]
+    for change, error_type, message in refusals:
+        with pytest.raises(error_type, match=message):
+            change()
+    assert database.get_snapshot().version == 1
+
+
+def test_concurrent_upserts_leave_one_row_for_each_key(database: varve.Database) -> None:
+    def upsert_rows(writer: int) -> int:
+        table = database.get_table("t")
+        frames = (create_rows(random.Random(10 * writer + n).sample(range(40), 10), writer) for n in range(5))
+        return sum(10 - table.upsert(frame, ["id"]).deleted_row_count for frame in frames)
+
+    with ThreadPoolExecutor(6) as pool:
+        added_row_count = sum(pool.map(upsert_rows, range(6)))
+    ids = [row[0] for row in read_rows(database)]
+    assert len(ids) == len(set(ids)) == added_row_count
+
+
+@pytest.mark.parametrize("conflict", ["compaction", "upsert", "rename"])
+def test_staged_replacement_tries_again(
+    database: varve.Database, cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, conflict: str
+) -> None:
+    table = database.get_table("t")
+    table.append(create_large_rows(range(8192)))
+    table.append(create_large_rows(range(10_000, 10_002)))
+    table.append(create_large_rows(range(11_000, 11_002)))
+    other = database.get_table("t")
+    actions: dict[str, Callable[[], object]] = {
+        "compaction": lambda: cluster.run_command("compact", database.name),
+        "upsert": lambda: other.upsert({"id": [1], "payload": [b"new"]}, ["id"]),
+        "rename": lambda: other.rename_column("payload", "data"),
+    }
+    commits = run_before_commit(monkeypatch, actions[conflict])
+
+    result = table.replace(create_large_rows(range(20_000, 20_003)), "id % 1000 = 0")
+
+    assert result.deleted_row_count == 11
+    first, second = (request.commit.transaction.id for request in commits)
+    assert first
+    assert (first == second) == (conflict == "compaction")
+    rows = read_rows(database)
+    assert [row[0] for row in rows] == [*(n for n in range(8192) if n % 1000), 10_001, 11_001, *range(20_000, 20_003)]
+    assert (rows[0][1] == b"new") == (conflict == "upsert")
+    assert cluster.run_command("transaction", "list", database.name)["transactions"] == []
+
+
+def test_delete_refuses_swapped_columns(database: varve.Database, monkeypatch: pytest.MonkeyPatch) -> None:
+    table = database.get_table("t")
+    table.append({"id": [1, 2], "value": [2, 1]})
+    renames = [("id", "temporary"), ("value", "id"), ("temporary", "value")]
+    run_before_commit(monkeypatch, lambda: [database.get_table("t").rename_column(*names) for names in renames])
+    with pytest.raises(varve.SchemaChangedError):
+        database.get_table("t").delete("id = 1")
+    assert len(read_rows(database)) == 2
+
+
+def test_history_and_tags_with_asyncio(database: varve.Database, cluster: LocalCluster) -> None:
+    async def change_database() -> list[varve.VersionInfo]:
+        async with varve.aio.connect(cluster.endpoints) as client:
+            same = client.get_database(database.name)
+            await same.get_table("t").upsert(create_rows([1, 2], 0), ["id"], idempotency_key="load", message="Load")
+            await same.create_tag("loaded", 1, request_id=client.generate_request_id())
+            with pytest.raises(TypeError, match="needs an identity"):
+                await same.get_table("t").delete("id = 1")
+            await same.get_table("t").delete("id = 1", idempotency_key="delete")
+            await same.restore(1, expected_version=2, idempotency_key="undo")
+            return [version async for version in same.list_history(min_version=1)]
+
+    history = asyncio.run(change_database())
+
+    assert [(entry.version, entry.idempotency_key, entry.tables, entry.restored_version) for entry in history] == [
+        (3, "undo", (), 1),
+        (2, "delete", ("t",), None),
+        (1, "load", ("t",), None),
+    ]
+    assert [entry.message for entry in database.list_history(min_version=1, max_version=1)] == ["Load"]
+    assert (database.list_tables(), read_rows(database)) == (["t"], [(1, 0), (2, 0)])
+    [tag] = database.list_tags()
+    assert (tag.name, tag.version) == ("loaded", 1)
+    with pytest.raises(varve.VersionConflictError):
+        database.delete_tag("loaded", tag_id=tag.id + 1)
+    assert database.delete_tag("loaded").version == 1
+    with pytest.raises(varve.NotFoundError):
+        database.delete_tag("loaded")
+
+
+def test_thread_works_after_the_main_thread_has_ended(database: varve.Database, cluster: LocalCluster) -> None:
+    database.get_table("t").append(create_large_rows(range(1000)))
+    program = f"""
+import threading, varve, varve._predicate, varve._sql
+database = varve.connect("{cluster.endpoints}").get_database("{database.name}")
+def change_rows():
+    threading.main_thread().join()
+    database.get_table("t").replace({{"id": [7]}}, "id < 10")
+    print([len(database.sql("FROM t").to_arrow()) for _ in range(3)])
+threading.Thread(target=change_rows).start()
+"""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    output = subprocess.run([sys.executable, "-c", program], env=environment, stdout=subprocess.PIPE, check=True).stdout
+    assert output == b"[991, 991, 991]\n"
