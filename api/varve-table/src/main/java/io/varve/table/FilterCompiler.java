@@ -1,12 +1,10 @@
 package io.varve.table;
 
 import static io.varve.table.RowBounds.KEY_ORDER;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.varve.client.BlockInfo;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.KeyFilter;
 import io.varve.protocol.v1.KeyRange;
@@ -15,13 +13,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntFunction;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.vector.VectorSchemaRoot;
 
 /** Translates a {@link ScanFilter} to the stored names and {@link SortKeys} of one table. The result may select more rows. */
 record FilterCompiler(TableSnapshot table, LongAdder scannedBytes) {
@@ -31,12 +24,6 @@ record FilterCompiler(TableSnapshot table, LongAdder scannedBytes) {
     private static final int MAX_RANGE_COUNT = 2048;
     private static final int MAX_FILTER_BYTES = 192 << 10;
     private static final int MAX_DEPTH = 16;
-
-    private static final int MAX_TOP_ROW_COUNT = 100_000;
-    private static final int MAX_TOP_BLOCK_COUNT = 256;
-
-    @SuppressWarnings("ArrayRecordComponent") // Candidates are never compared for equality.
-    private record Candidate(BlockInfo block, byte[] lastKey, int rowCount) {}
 
     KeyFilter compileFilter(ScanFilter filter) {
         KeyFilter result = compileFilter(filter, 0);
@@ -127,82 +114,15 @@ record FilterCompiler(TableSnapshot table, LongAdder scannedBytes) {
         return filter.build();
     }
 
-    /**
-     * If any {@code rowCount} rows have keys up to some key, no top row has a later one. Bounds cannot prove that, because a
-     * block may hold nulls and deleted rows, so this reads the keys of the blocks that end first.
-     */
     private KeyFilter compileTopRows(ScanFilter.TopRows topRows) {
         Column column = table.getSchema().getColumn(topRows.column());
-        if (!SortKeys.hasKeys(column.type()) || topRows.rowCount() > MAX_TOP_ROW_COUNT) {
+        if (!SortKeys.hasKeys(column.type())) {
             return ALL_ROWS;
         }
-        String storedName =
-                table.mapToStoredColumns(TableSchema.of(column)).get(0).name();
-        Comparator<byte[]> order = topRows.isDescending() ? KEY_ORDER.reversed() : KEY_ORDER;
-        Queue<byte[]> topKeys = new PriorityQueue<>(order.reversed());
-        List<BlockInfo> blocks = selectFirstBlocks(storedName, topRows, order);
-        try (BufferAllocator allocator = MeteredAllocator.createAllocator(Long.MAX_VALUE)) {
-            for (RowBlock block : table.readBlocks(blocks, List.of(column), KeyMatcher.ALL_ROWS, scannedBytes)) {
-                block.awaitFetch();
-                WorkMeter.runComputation(() -> {
-                    try (VectorSchemaRoot rows = block.readRows(List.of(column), allocator)) {
-                        addKeys(ArrowArray.ofVector(rows.getVector(0)), topRows, order, topKeys);
-                    }
-                });
-                if (topKeys.size() == topRows.rowCount()) {
-                    byte[] key = topKeys.element();
-                    List<byte[]> keys =
-                            topRows.isDescending() ? List.of(key, SortKeys.getMaxKey()) : List.of(new byte[0], key);
-                    return mergeRanges(storedName, new ArrayList<>(List.of(keys)));
-                }
-            }
-        }
-        return ALL_ROWS;
-    }
-
-    private static void addKeys(
-            ArrowArray array, ScanFilter.TopRows topRows, Comparator<byte[]> order, Queue<byte[]> topKeys) {
-        IntFunction<byte[]> encoder = requireNonNull(SortKeys.createKeyEncoder(array));
-        for (int index = 0; index < array.length(); index++) {
-            WorkMeter.recordWork(0);
-            // Rows are usually ascending, and starting with the top ones spares the queue.
-            int row = topRows.isDescending() ? array.length() - 1 - index : index;
-            if (array.isNull(row)) {
-                continue;
-            }
-            byte[] key = encoder.apply(row);
-            if (topKeys.size() < topRows.rowCount()) {
-                topKeys.add(key);
-            } else if (order.compare(key, topKeys.element()) < 0) {
-                topKeys.remove();
-                topKeys.add(key);
-            }
-        }
-    }
-
-    /** Returns the blocks whose last keys come first, with twice the rows of {@code topRows} to allow for nulls. */
-    private List<BlockInfo> selectFirstBlocks(String storedName, ScanFilter.TopRows topRows, Comparator<byte[]> order) {
-        Comparator<Candidate> candidateOrder = Comparator.comparing(Candidate::lastKey, order);
-        Queue<Candidate> candidates = new PriorityQueue<>(candidateOrder.reversed());
-        long rowCount = 0;
-        long blockCount = 0;
-        for (BlockInfo block : table.listBlocks(List.of())) {
-            blockCount++;
-            BlockStatistics statistics = BlockStatistics.ofBlock(table.getName(), block);
-            List<byte[]> keys = statistics.bounds().get(storedName);
-            if (keys == null || KEY_ORDER.compare(keys.get(0), keys.get(1)) > 0) {
-                continue;
-            }
-            candidates.add(new Candidate(block, keys.get(topRows.isDescending() ? 0 : 1), statistics.rowCount()));
-            rowCount += statistics.rowCount();
-            while (candidates.size() > MAX_TOP_BLOCK_COUNT
-                    || rowCount - candidates.element().rowCount() >= 2 * topRows.rowCount()) {
-                rowCount -= candidates.remove().rowCount();
-            }
-        }
-        if (rowCount < topRows.rowCount() || 2L * candidates.size() > blockCount) {
-            return List.of();
-        }
-        return candidates.stream().sorted(candidateOrder).map(Candidate::block).toList();
+        TopRowSearch search = new TopRowSearch(table, column, topRows, scannedBytes);
+        return search.findLastKey()
+                .map(key -> topRows.isDescending() ? List.of(key, SortKeys.getMaxKey()) : List.of(new byte[0], key))
+                .map(keys -> mergeRanges(search.getStoredName(), new ArrayList<>(List.of(keys))))
+                .orElse(ALL_ROWS);
     }
 }
