@@ -2,10 +2,12 @@
 
 import asyncio
 import dataclasses
+import datetime as dt
 import os
 import random
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -54,6 +56,8 @@ def test_matches_a_model(database: varve.Database, cluster: LocalCluster) -> Non
     generator = random.Random(1)
     table = database.get_table("t")
     model: list[tuple[int, int]] = []
+    replica: Counter[tuple[object, ...]] = Counter()
+    replica_version = 0
     for step in range(40):
         ids = generator.sample(range(6000), generator.choice([1, 20, 3000]))
         start = generator.randrange(6000)
@@ -71,6 +75,14 @@ def test_matches_a_model(database: varve.Database, cluster: LocalCluster) -> Non
         assert result.deleted_row_count == len(model) - len(kept)
         model = sorted(kept + [(row_id, step) for row_id in ids])
         assert read_rows(database) == model
+        if step % 4 == 3:
+            changes = table.read_changes(replica_version)
+            for change, version, *row in zip(*changes.to_arrow().to_pydict().values(), strict=True):
+                assert replica_version < version <= changes.version
+                replica[tuple(row)] += 1 if change == "insert" else -1
+                assert replica[tuple(row)] >= 0
+            replica_version = changes.version
+            assert sorted(replica.elements()) == model
         if step % 15 == 14:
             cluster.run_command("compact", database.name)
 
@@ -221,3 +233,40 @@ threading.Thread(target=change_rows).start()
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     output = subprocess.run([sys.executable, "-c", program], env=environment, stdout=subprocess.PIPE, check=True).stdout
     assert output == b"[991, 991, 991]\n"
+
+
+def test_reads_changed_rows(database: varve.Database, cluster: LocalCluster) -> None:
+    table = database.get_table("t")
+    table.append(create_rows([1, 2, 3], 0))
+    table.upsert(create_rows([2], 5), ["id"])
+    table.delete("id = 3")
+    table.add_column("note", "VARCHAR")
+    database.set_hold("consumer", 1, dt.timedelta(hours=1))
+    cluster.run_command("expire", database.name, "--keep-versions=1", "--yes")
+
+    changes = table.read_changes(1, 4)
+
+    assert changes.to_arrow().schema.names == ["_change", "_version", "id", "value", "note"]
+    rows = [tuple(row.values()) for row in changes.to_arrow().to_pylist()]
+    assert rows == [("delete", 2, 2, 0, None), ("insert", 2, 2, 5, None), ("delete", 3, 3, 0, None)]
+    assert len(table.read_changes(4).to_arrow()) == 0
+    assert [(hold.name, hold.version) for hold in database.list_holds()] == [("consumer", 1)]
+    version = database.restore(2).version
+    with pytest.raises(varve.InvalidRequestError, match=f"Version {version} restored"):
+        table.read_changes(3)
+    database.delete_hold("consumer")
+    cluster.run_command("expire", database.name, "--keep-versions=1", "--yes")
+    with pytest.raises(varve.VersionExpiredError):
+        table.read_changes(1)
+
+
+def test_reads_changes_of_many_versions(database: varve.Database) -> None:
+    for future in [database.new_commit().add_block("other", b"x").commit_async() for _ in range(2100)]:
+        future.result()
+    table = database.get_table("t")
+    table.append(create_rows([0], 0))
+    for future in [table.append_async(create_rows([index], 0)) for index in range(1, 2000)]:
+        future.result()
+    changes = table.read_changes(0).to_arrow()
+    assert changes["_version"].to_pylist() == list(range(2101, 4101))
+    assert sorted(changes["id"].to_pylist()) == list(range(2000))

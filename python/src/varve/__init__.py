@@ -22,7 +22,7 @@ from varve.errors import (
     VersionConflictError,
     VersionExpiredError,
 )
-from varve.results import BlockInfo, ChangeResult, CommitResult, TagInfo, VersionInfo
+from varve.results import BlockInfo, ChangeResult, CommitResult, HoldInfo, TagInfo, VersionInfo
 from varve.rows import Rows
 
 __all__ = [
@@ -34,6 +34,7 @@ __all__ = [
     "CommitFuture",
     "CommitResult",
     "Database",
+    "HoldInfo",
     "IdentityReusedError",
     "InvalidRequestError",
     "NotFoundError",

@@ -17,7 +17,7 @@ from varve.errors import InvalidRequestError
 from varve.v1.failure_pb2 import INVALID_ARGUMENT, Failure
 from varve.v1.filter_pb2 import KeyFilter, PlanScan
 from varve.v1.read_pb2 import BlockDescriptor, ListBlocks
-from varve.v1.rows_pb2 import ReadRows
+from varve.v1.rows_pb2 import ChangedBlock, ReadRows
 from varve.v1.service_pb2 import Request
 
 _MAX_PREFETCH_BYTES = 96 << 20
@@ -142,14 +142,26 @@ class TableReader:
     async def _read_block(
         self, block: BlockDescriptor, columns: list[str], row_filter: KeyFilter | None
     ) -> list[pa.RecordBatch]:
-        batches: list[pa.RecordBatch] = []
         request = self._create_read(block.id, columns)
         read = request.read_rows
         if row_filter is not None:
             read.filter.CopyFrom(row_filter)
         if block.HasField("head") and (row_filter is not None or len(columns) < len(self._schema or ())):
             read.head.CopyFrom(block.head)
-        row_count = _get_row_count(block)
+        return await self._read_pages(request) if _get_row_count(block) else []
+
+    async def read_changed_rows(self, block: ChangedBlock) -> list[pa.RecordBatch]:
+        """Returns the rows of an earlier change in this version's schema. It must run on the client's thread."""
+        assert self._schema is not None
+        request = self._create_read(block.block_id, [])
+        request.read_rows.version = block.version - block.is_delete
+        request.read_rows.selected_rows = block.selected_rows
+        return list(_add_null_columns(await self._read_pages(request), self._schema))
+
+    async def _read_pages(self, request: Request) -> list[pa.RecordBatch]:
+        batches: list[pa.RecordBatch] = []
+        read = request.read_rows
+        row_count = 1
         while read.first_row < row_count:
             page = (await self._runner.session.router.send_read(request)).row_page
             row_count = page.total_row_count

@@ -74,6 +74,7 @@ class Table(_Wrapper[aio.Table]):
     upsert = _make_blocking(aio.Table.upsert)
     replace = _make_blocking(aio.Table.replace)
     delete = _make_blocking(aio.Table.delete)
+    read_changes = _make_blocking(aio.Table.read_changes)
     add_column = _make_blocking(aio.Table.add_column)
     widen_column = _make_blocking(aio.Table.widen_column)
     rename_column = _make_blocking(aio.Table.rename_column)
@@ -107,6 +108,9 @@ class Database(_Wrapper[aio.Database]):
     list_tags = _make_blocking(aio.Database.list_tags)
     create_tag = _make_blocking(aio.Database.create_tag)
     delete_tag = _make_blocking(aio.Database.delete_tag)
+    set_hold = _make_blocking(aio.Database.set_hold)
+    delete_hold = _make_blocking(aio.Database.delete_hold)
+    list_holds = _make_blocking(aio.Database.list_holds)
     restore = _make_blocking(aio.Database.restore)
 
     def list_history(self, *, min_version: int = 0, max_version: int | None = None) -> Iterator[VersionInfo]:

@@ -1,7 +1,7 @@
 """The values that calls return."""
 
 from dataclasses import astuple, dataclass
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Self
 
 from varve.v1.commit_pb2 import CommitReceipt, JobSummary
@@ -76,6 +76,13 @@ class TagInfo:
     create_time: datetime
     id: int
     """It tells the tag from every earlier and later one with its name."""
+
+
+@dataclass(frozen=True, slots=True)
+class HoldInfo:
+    name: str
+    version: int
+    remaining_time: timedelta
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,9 +11,9 @@ from varve._runner import Runner
 from varve.aio.commit import CommitBuilder
 from varve.aio.snapshot import Snapshot, read_offset
 from varve.aio.table import Table
-from varve.results import CommitResult, TagInfo, VersionInfo, convert_time
+from varve.results import CommitResult, HoldInfo, TagInfo, VersionInfo, convert_time
 from varve.rows import Rows
-from varve.v1.history_pb2 import CreateTag, DeleteTag, ListTags, Restore
+from varve.v1.history_pb2 import CreateTag, DeleteHold, DeleteTag, ListHolds, ListTags, Restore, SetHold
 from varve.v1.read_pb2 import GetSnapshot, ListHistory
 from varve.v1.service_pb2 import GetOutcome, Request, Resolve
 
@@ -88,6 +88,32 @@ class Database:
             return await self._runner.run_mutation(job, lambda: delete_tag_by_name(job, name))
         request = Request(delete_tag=DeleteTag(name=name, tag_id=tag_id))
         return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
+
+    async def set_hold(
+        self,
+        name: str,
+        version: int,
+        max_age: timedelta,
+        *,
+        request_id: str | None = None,
+        timeout: float | None = None,
+    ) -> CommitResult:
+        """Keeps `version` and all later ones from expiring for `max_age`. It replaces a hold with that name."""
+        job = self._runner.create_job(self.name, None, request_id, timeout)
+        request = Request(set_hold=SetHold(name=name, version=version, max_age_ms=max_age // timedelta(milliseconds=1)))
+        return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
+
+    async def delete_hold(
+        self, name: str, *, request_id: str | None = None, timeout: float | None = None
+    ) -> CommitResult:
+        """An absent hold is no error."""
+        job = self._runner.create_job(self.name, None, request_id, timeout)
+        request = Request(delete_hold=DeleteHold(name=name))
+        return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
+
+    async def list_holds(self) -> list[HoldInfo]:
+        page = (await self._runner.send_read(Request(database=self.name, list_holds=ListHolds()))).hold_page
+        return [HoldInfo(hold.name, hold.version, timedelta(milliseconds=hold.remaining_ms)) for hold in page.holds]
 
     async def restore(
         self,

@@ -8,12 +8,14 @@ from varve._append import Append, MetadataCache, RefusedAppend
 from varve._arrow import is_small_frame
 from varve._call import CommitFuture
 from varve._change import SchemaChange
+from varve._changed_rows import read_changed_rows
 from varve._columns import ColumnBindings
 from varve._frames import Frame
 from varve._job import Job
 from varve._rewrite import Rewrite
 from varve._runner import Runner
 from varve.results import ChangeResult, CommitResult
+from varve.rows import Rows
 from varve.v1.commit_pb2 import Commit
 from varve.v1.prepare_pb2 import ChangeSchema, SortKey
 
@@ -84,6 +86,14 @@ class Table:
     async def delete(self, where: str, **options: Unpack[WriteOptions]) -> ChangeResult:
         """Deletes the rows for which the SQL predicate `where` is true. It takes the options of `append`."""
         return await self._rewrite_rows(None, None, _check_predicate(where), options)
+
+    async def read_changes(self, from_version: int, to_version: int | None = None) -> Rows:
+        """Returns the rows that the versions after `from_version` inserted or deleted, by default up to the latest.
+
+        The columns `_change` and `_version` come first. The result's `version` is the next call's `from_version`. It
+        raises `InvalidRequestError` if one of the versions restored the database, or truncated or dropped the table.
+        """
+        return await read_changed_rows(self._runner, self._database, self.name, from_version, to_version)
 
     async def add_column(self, name: str, sql_type: str, **options: Unpack[WriteOptions]) -> CommitResult:
         """Adds a last column, which is null in existing rows. No change of the schema rewrites a block."""

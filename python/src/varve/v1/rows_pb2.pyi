@@ -34,7 +34,7 @@ class EncodedRows(_message.Message):
     def __init__(self, new_table_metadata: _Optional[bytes] = ..., blocks: _Optional[_Iterable[_Union[_commit_pb2.NewBlock, _Mapping]]] = ..., row_hashes: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class ReadRows(_message.Message):
-    __slots__ = ("version", "table", "block_id", "table_metadata", "columns", "first_row", "filter", "head")
+    __slots__ = ("version", "table", "block_id", "table_metadata", "columns", "first_row", "filter", "head", "selected_rows")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
@@ -43,6 +43,7 @@ class ReadRows(_message.Message):
     FIRST_ROW_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
     HEAD_FIELD_NUMBER: _ClassVar[int]
+    SELECTED_ROWS_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     block_id: int
@@ -51,7 +52,8 @@ class ReadRows(_message.Message):
     first_row: int
     filter: _filter_pb2.KeyFilter
     head: _commit_pb2.StoredRange
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., block_id: _Optional[int] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., first_row: _Optional[int] = ..., filter: _Optional[_Union[_filter_pb2.KeyFilter, _Mapping]] = ..., head: _Optional[_Union[_commit_pb2.StoredRange, _Mapping]] = ...) -> None: ...
+    selected_rows: bytes
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., block_id: _Optional[int] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., first_row: _Optional[int] = ..., filter: _Optional[_Union[_filter_pb2.KeyFilter, _Mapping]] = ..., head: _Optional[_Union[_commit_pb2.StoredRange, _Mapping]] = ..., selected_rows: _Optional[bytes] = ...) -> None: ...
 
 class RowPage(_message.Message):
     __slots__ = ("compressed_rows", "total_row_count", "uncompressed_size")
@@ -62,3 +64,33 @@ class RowPage(_message.Message):
     total_row_count: int
     uncompressed_size: int
     def __init__(self, compressed_rows: _Optional[bytes] = ..., total_row_count: _Optional[int] = ..., uncompressed_size: _Optional[int] = ...) -> None: ...
+
+class PlanChanges(_message.Message):
+    __slots__ = ("table", "from_version", "to_version")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    FROM_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TO_VERSION_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    from_version: int
+    to_version: int
+    def __init__(self, table: _Optional[str] = ..., from_version: _Optional[int] = ..., to_version: _Optional[int] = ...) -> None: ...
+
+class ChangePlan(_message.Message):
+    __slots__ = ("blocks", "last_version")
+    BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    LAST_VERSION_FIELD_NUMBER: _ClassVar[int]
+    blocks: _containers.RepeatedCompositeFieldContainer[ChangedBlock]
+    last_version: int
+    def __init__(self, blocks: _Optional[_Iterable[_Union[ChangedBlock, _Mapping]]] = ..., last_version: _Optional[int] = ...) -> None: ...
+
+class ChangedBlock(_message.Message):
+    __slots__ = ("version", "is_delete", "block_id", "selected_rows")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    IS_DELETE_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
+    SELECTED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    is_delete: bool
+    block_id: int
+    selected_rows: bytes
+    def __init__(self, version: _Optional[int] = ..., is_delete: bool = ..., block_id: _Optional[int] = ..., selected_rows: _Optional[bytes] = ...) -> None: ...

@@ -7,12 +7,18 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.varve.client.BlockInfo;
+import io.varve.client.Database;
+import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.BlockRemoval;
+import io.varve.protocol.v1.ChangePlan;
+import io.varve.protocol.v1.ChangedBlock;
 import io.varve.protocol.v1.ColumnBounds;
 import io.varve.protocol.v1.CopyRows;
 import io.varve.protocol.v1.EncodedRows;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.PlanChanges;
 import io.varve.protocol.v1.PlanUpsert;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.UpsertPlan;
@@ -22,14 +28,68 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Computes the parts of an upsert or a delete that a client without this library commits, for nodes. It only reads. Each method throws
+ * Computes the parts of an upsert or a delete for a client without this library, and the rows that versions changed, on a node. It only reads. Each method throws
  * {@link IllegalArgumentException} or {@link TableException} if its arguments are invalid.
  */
 public final class ChangePlanner {
     /** The hash set of the keys while it grows, and their filter. */
     private static final int HEAP_BYTES_PER_KEY = 80;
 
+    // A plan of changes ends after this many versions, or with the version in which it reaches one of these sizes.
+    private static final int MAX_VERSION_COUNT = 2000;
+    private static final int MAX_PLAN_BYTES = 2 << 20;
+    private static final int MAX_READ_BYTES = 256 << 20;
+
     private ChangePlanner() {}
+
+    public static ChangePlan planChanges(Database database, PlanChanges request) {
+        long fromVersion = request.getFromVersion();
+        checkArgument(
+                fromVersion >= 0 && fromVersion <= request.getToVersion(),
+                "from_version is %s; expected one from 0 to to_version, %s",
+                fromVersion,
+                request.getToVersion());
+        long lastVersion = fromVersion + Math.min(MAX_VERSION_COUNT, request.getToVersion() - fromVersion);
+        ChangePlan.Builder plan = ChangePlan.newBuilder().setLastVersion(lastVersion);
+        TableChanges changes;
+        try {
+            changes = TableChanges.open(database, request.getTable(), fromVersion, lastVersion);
+        } catch (NotFoundException e) {
+            // A later version may create the table.
+            if (e.getCode() == FailureCode.TABLE_NOT_FOUND && lastVersion < request.getToVersion()) {
+                return plan.build();
+            }
+            throw e;
+        }
+        long planBytes = 0;
+        long readBytes = 0;
+        long version = fromVersion;
+        for (ChangedRows changed : changes) {
+            // The search for deleted rows reads whole blocks, and a request must end within its timeout.
+            if ((planBytes >= MAX_PLAN_BYTES || readBytes >= MAX_READ_BYTES) && changed.version() > version) {
+                return plan.setLastVersion(version).build();
+            }
+            version = changed.version();
+            BlockInfo block = changed.rows().getInfo();
+            boolean hasAllRows = changed.rows().getRowCount()
+                    == BlockStatistics.ofBlock(request.getTable(), block).rowCount();
+            ChangedBlock entry = ChangedBlock.newBuilder()
+                    .setVersion(version)
+                    .setIsDelete(changed.kind() == ChangedRows.Kind.DELETE)
+                    .setBlockId(block.getId())
+                    .setSelectedRows(
+                            hasAllRows
+                                    ? ByteString.EMPTY
+                                    : ByteString.copyFrom(
+                                            changed.rows().getStoredIndexes().toByteArray()))
+                    .build();
+            WorkMeter.reserveBytes(entry.getSerializedSize());
+            planBytes += entry.getSerializedSize();
+            readBytes += block.getUncompressedSize();
+            plan.addBlocks(entry);
+        }
+        return plan.build();
+    }
 
     public static UpsertPlan planUpsert(Snapshot snapshot, PlanUpsert request) {
         checkArgument(request.getKeyRowsCount() > 0, "key_rows is empty; expected at least one Arrow stream");

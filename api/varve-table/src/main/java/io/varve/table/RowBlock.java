@@ -66,6 +66,13 @@ public final class RowBlock {
         return rowCount;
     }
 
+    /** Returns the stored indexes of the rows. */
+    BitSet getStoredIndexes() {
+        BitSet indexes = (BitSet) omittedRows.clone();
+        indexes.flip(0, statistics.rowCount());
+        return indexes;
+    }
+
     /** Returns a view of this block with only the rows at {@code indexes}. */
     RowBlock selectRows(BitSet indexes) {
         BitSet omitted = RowIndexes.toStored(indexes, omittedRows);

@@ -205,6 +205,9 @@ public final class RowCodec {
             StoredSchema schema = parseSchema(read.getTableMetadata());
             ArrowBlock block = ArrowBlock.parseContent(content, size);
             BitSet omittedRows = KeyMatcher.ofFilter(read.getFilter()).matchRows(block);
+            if (!read.getSelectedRows().isEmpty()) {
+                omittedRows.and(BitSet.valueOf(read.getSelectedRows().asReadOnlyByteBuffer()));
+            }
             omittedRows.flip(0, block.getRowCount());
             marks.getRowsList().forEach(omittedRows::set);
             int visibleCount = block.getRowCount() - omittedRows.cardinality();

@@ -3,12 +3,12 @@ package io.varve.table;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.protocol.runtime.WorkMeter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
 import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.NullVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
@@ -23,7 +23,12 @@ final class RowHashes {
         if (indexes.isEmpty()) {
             return;
         }
-        try (BufferAllocator allocator = new RootAllocator();
+        block.awaitFetch();
+        WorkMeter.runComputation(() -> hashFetchedRows(block, indexes, consumer));
+    }
+
+    private void hashFetchedRows(RowBlock block, BitSet indexes, ObjIntConsumer<HashValue128> consumer) {
+        try (BufferAllocator allocator = MeteredAllocator.createAllocator(Long.MAX_VALUE);
                 VectorSchemaRoot rows =
                         block.readStoredRows(block.getTableSchema().columns(), allocator)) {
             List<ArrowArray> columns = rows.getFieldVectors().stream()
@@ -31,6 +36,7 @@ final class RowHashes {
                     .map(ArrowArray::ofVector)
                     .toList();
             indexes.stream().forEach(index -> {
+                WorkMeter.recordWork(0);
                 stream.reset();
                 for (ArrowArray column : columns) {
                     // Another block may lack the column.

@@ -13,6 +13,7 @@ import io.varve.client.ChangeFeed;
 import io.varve.client.Database;
 import io.varve.client.Snapshot;
 import io.varve.client.VersionInfo;
+import io.varve.protocol.runtime.WorkMeter;
 import io.varve.table.ChangedRows.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,6 +37,9 @@ import java.util.stream.LongStream;
 public final class TableChanges implements Iterable<ChangedRows> {
     /** One listing serves consecutive appends of up to this many blocks. */
     private static final int MAX_BATCH_BLOCK_COUNT = 10_000;
+
+    /** While the hashes are sorted. On a node it stays reserved until the request ends. */
+    private static final int HEAP_BYTES_PER_HASH = 24;
 
     private final Database database;
     private final long fromVersion;
@@ -173,8 +177,10 @@ public final class TableChanges implements Iterable<ChangedRows> {
         // Without a declaration, only the values tell which rows are copies. Equal rows are interchangeable.
         RowHashes hashes = new RowHashes();
         LongStream.Builder copiedHashes = LongStream.builder();
-        copies.forEach(block ->
-                hashes.hashRows(block, selectAllRows(block), (hash, index) -> copiedHashes.add(hash.getAsLong())));
+        for (RowBlock block : copies) {
+            WorkMeter.reserveBytes((long) HEAP_BYTES_PER_HASH * block.getRowCount());
+            hashes.hashRows(block, selectAllRows(block), (hash, index) -> copiedHashes.add(hash.getAsLong()));
+        }
         HashCounts unmatched = new HashCounts(copiedHashes.build());
         Iterable<RowBlock> deleted = Iterables.concat(
                 readMarkedRows(before, after, change.markedBlockIds()),

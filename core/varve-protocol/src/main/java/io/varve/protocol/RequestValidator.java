@@ -75,6 +75,8 @@ public final class RequestValidator {
             case PLAN_UPSERT ->
                 validateName("Table name", request.getPlanUpsert().getTable());
             case COPY_ROWS -> validateName("Table name", request.getCopyRows().getTable());
+            case PLAN_CHANGES ->
+                validateName("Table name", request.getPlanChanges().getTable());
             case READ_ROWS -> validateName("Table name", request.getReadRows().getTable());
             case LIST_BLOCKS ->
                 validateName("Table name", request.getListBlocks().getTable());

@@ -32,7 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
- * Answers {@code plan_scan}, {@code plan_upsert} and {@code copy_rows} with the code that Java clients run themselves. It is a client
+ * Answers {@code plan_scan}, {@code plan_upsert}, {@code plan_changes} and {@code copy_rows} with the code that Java clients run themselves. It is a client
  * of its own node that only reads, and its CPU time and memory count as the database's.
  */
 final class TablePlanning {
@@ -51,7 +51,7 @@ final class TablePlanning {
     }
 
     static boolean isNeeded(Request request) {
-        return request.hasPlanScan() || request.hasPlanUpsert() || request.hasCopyRows();
+        return request.hasPlanScan() || request.hasPlanUpsert() || request.hasCopyRows() || request.hasPlanChanges();
     }
 
     /** Returns a future that never fails. */
@@ -80,6 +80,8 @@ final class TablePlanning {
             } else if (request.hasCopyRows()) {
                 CopyRows copy = request.getCopyRows();
                 response.setEncodedRows(ChangePlanner.copyRows(database.getSnapshot(copy.getVersion()), copy));
+            } else if (request.hasPlanChanges()) {
+                response.setChangePlan(ChangePlanner.planChanges(database, request.getPlanChanges()));
             } else {
                 response.setKeyFilter(findFilter(database, request.getPlanScan()));
             }

@@ -312,7 +312,8 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
                 || request.hasReadRows()
                 || request.hasEncodeRows()
                 || request.hasCopyRows()
-                || request.hasPlanUpsert()) {
+                || request.hasPlanUpsert()
+                || request.hasPlanChanges()) {
             return Limits.MAX_BLOCK_METADATA_BYTES + getMaxBlockSize(request);
         }
         return switch (Requests.getKind(request)) {

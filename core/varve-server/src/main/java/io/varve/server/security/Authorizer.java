@@ -127,7 +127,7 @@ public final class Authorizer {
             // Deleting a tag can expire its version, and a writer must not be able to destroy history.
             case CREATE_DATABASE, DROP_DATABASE, DELETE_TAG, EXPIRE_VERSIONS -> Permission.ADMIN;
             case COMMIT_ROWS, ENCODE_ROWS, CHANGE_SCHEMA -> Permission.WRITE;
-            case READ_ROWS, PLAN_SCAN, PLAN_UPSERT, COPY_ROWS, GET_USAGE -> Permission.READ;
+            case READ_ROWS, PLAN_SCAN, PLAN_UPSERT, COPY_ROWS, PLAN_CHANGES, GET_USAGE -> Permission.READ;
             case SET_POLICY, LIST_POLICIES -> Permission.ADMIN;
             case RESTORE_PAGE -> Permission.ADMIN;
             case PEER -> Permission.NODE;
