@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from array import array
 from collections.abc import Sequence
 
 import pyarrow as pa
@@ -19,7 +20,7 @@ from varve._scan import TableReader
 from varve._session import Session
 from varve._table_job import add_staged_block
 from varve._threads import run_in_thread
-from varve.v1.commit_pb2 import Commit, NewBlock, TableChange, TransactionHandle
+from varve.v1.commit_pb2 import Commit, NewBlock, RowMarks, TableChange, TransactionHandle
 from varve.v1.prepare_pb2 import BlockRemoval, CopyRows, PlanUpsert
 from varve.v1.rows_pb2 import EncodeRows
 from varve.v1.service_pb2 import Request, Response
@@ -27,6 +28,7 @@ from varve.v1.transaction_pb2 import Batch, StageBatch
 
 _CONCURRENCY = 8
 _MAX_KEY_BYTES = 32 << 20
+_MAX_DECLARED_ROW_COUNT = 50_000
 _MAX_INLINE_BYTES = 4 << 20
 _MAX_INLINE_BLOCK_COUNT = 500
 # Half of a full block. A compaction replaces only smaller ones, unless they have many marks.
@@ -76,6 +78,7 @@ class Rewrite(Change):
         self._staged = TableChange()
         self._batch_count = 0
         self._staged_copies: set[bytes] = set()
+        self._declared_rows: dict[bytes, Sequence[int]] = {}
         self._pending_rows: list[NewBlock] = []
         self._pending_copies: dict[bytes, Sequence[NewBlock]] = {}
 
@@ -206,9 +209,10 @@ class Rewrite(Change):
                 group = names[start : start + _CONCURRENCY]
                 copies = [CopyRows(version=state.version, table=self._table, removal=needed[name]) for name in group]
                 responses = await self._send_reads([Request(copy_rows=copy) for copy in copies])
-                self._pending_copies |= {
-                    name: response.encoded_rows.blocks for name, response in zip(group, responses, strict=True)
-                }
+                for name, response in zip(group, responses, strict=True):
+                    self._pending_copies[name] = response.encoded_rows.blocks
+                    # A view of the response would keep its blocks in memory.
+                    self._declared_rows[name] = array("I", response.encoded_rows.deleted_rows)
                 await self._stage_excess_blocks()
             if self._handle is not None and not is_small and names:
                 await self._stage_excess_blocks(max_bytes=0)
@@ -243,6 +247,10 @@ class Rewrite(Change):
         change.added_blocks.extend(self._list_pending_blocks())
         change.removed_block_ids.extend(removal.block_id for removal in removals)
         change.removed_vector_versions.extend(removal.vector_version for removal in removals)
+        # The declaration spares a reader of changes the comparison of the copies. It covers all removed blocks or none.
+        declared = {removal.block_id: self._declared_rows.get(_identify_copy(removal), ()) for removal in removals}
+        if all(declared.values()) and sum(map(len, declared.values())) <= _MAX_DECLARED_ROW_COUNT:
+            change.deleted_rows.extend(RowMarks(block_id=block_id, rows=rows) for block_id, rows in declared.items())
         if self._new_block_count:
             change.insertion.block_count = self._new_block_count
         if self._handle is not None:

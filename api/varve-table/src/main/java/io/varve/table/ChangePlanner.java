@@ -10,6 +10,7 @@ import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
+import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.BlockRemoval;
 import io.varve.protocol.v1.ChangePlan;
@@ -147,6 +148,9 @@ public final class ChangePlanner {
                 "The copy of block %s has %s rows",
                 blockId,
                 copiedCount);
+        if (deletedRows.cardinality() <= Limits.MAX_DECLARED_ROWS_PER_COMMIT) {
+            RowIndexes.toStored(deletedRows, source.getMarkedRows()).stream().forEach(copy::addDeletedRows);
+        }
         return copy.build();
     }
 
