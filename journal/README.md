@@ -89,6 +89,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [How table transactions detect conflicts](table-transactions.md)
 - [Deletion vectors](deletion-vectors.md)
 - [Changed rows and holds](changed-rows.md)
+- [Keeping the bounds of blocks narrow](clustering.md)
+- [A scan's filters, and changes from Python](scan-filters.md)
 - [Table work on nodes](table-work-on-nodes.md)
 - [The speed of import and scan](tables-speed.md)
 - [Encoding and fetching columns separately](column-encoding.md)

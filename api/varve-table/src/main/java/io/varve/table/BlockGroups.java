@@ -20,6 +20,7 @@ import java.util.TreeMap;
  * Chooses the blocks that a compaction may combine without widening their bounds in one column. It combines only blocks of one
  * <em>level</em>, which is the logarithm to base 4 of their {@linkplain KeyDistribution width}. So today's appends merge with
  * each other, and scattered corrections merge with each other, but a correction never widens the block of an append.
+ * See journal/clustering.md.
  */
 final class BlockGroups {
     /** Each group of overlapping blocks divides their width by at least this, which bounds write amplification. */

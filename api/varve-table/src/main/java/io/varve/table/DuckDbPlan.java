@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * json_serialize_plan(query, optimize := true)} without the {@link #DISABLED_OPTIMIZERS}, in the time zone UTC and in the
  * transaction that then runs the query, because {@code now()} is folded too.
  *
- * <p>This reads the formats of DuckDB 1.5 and 2.0. Whatever it does not recognize selects all rows.
+ * <p>This reads the formats of DuckDB 1.5 and 2.0. Whatever it does not recognize selects all rows (journal/scan-filters.md).
  */
 public final class DuckDbPlan {
     public static final long STUB_LIMIT = 1L << 61;

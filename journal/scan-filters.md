@@ -1,0 +1,47 @@
+# Taking a scan's filters from DuckDB's optimizer
+
+## Problem
+
+Ranges came from the syntax tree, and only for literal comparisons on a table that the query named once. On 20 million orders (234 MB), a day selected by a cast, an interval or a join
+read every block. Python skipped no block at all, and nodes fetched whole blocks for it: 243 MB for an answer that needs 0.5.
+
+## Where the filters come from
+
+| Option | Result |
+|---|---|
+| Filter pushdown into the table function | DuckDB's C API, which the JDBC driver uses, has none |
+| Pushdown into Python's Arrow scan | The scan must then apply the filter, and Arrow compares NaN differently. It would also exist only in Python |
+| More cases in the syntax tree | It would repeat DuckDB's binding, casts and constant folding, where a mistake is a wrong answer |
+| **`json_serialize_plan` of the optimized plan** | Constants are folded and typed, and each filter is above its scan |
+
+One interpreter, `DuckDbPlan`, reads the plans of DuckDB 1.5 and 2.0. Python sends its plan to a node. The filters stay in the query, so the interpreter may only err by skipping too little,
+and whatever it does not recognize skips nothing. `FilterFinderTest` and `test_skipping.py` fail if a new format silently ends the skipping.
+
+What failed on the way:
+
+- DuckDB 2.0 cannot serialize a plan with a C table function. The query is planned against an empty table instead, without the optimizers that would exploit its emptiness.
+- DuckDB 1.5 failed to serialize 3 of 11 test queries, after it had swapped the sides of a join. They were right but slow, which only a test of block counts showed. That optimizer is off while planning.
+- `now()` is folded, so the plan and the query share a transaction. The CSV export starts again after an intended error, which aborts that transaction; it now plans again.
+- A plan does not show the values of parameters, and DuckDB gives no position for `?`. Python plans with variables in their place, and compares two syntax trees to number them.
+
+## Reading less of a block
+
+For `customer_id = 4242`, all bounds allow a match, and about 90 of 558 blocks have one. A filter of single values therefore fetches its own columns first: 74 MB in place of 234, for one more round trip.
+A node applies the filter to rows too, so Python receives 95 rows and not 3 million.
+
+Bounds alone cannot serve `ORDER BY ... LIMIT`, because they do not count nulls or marked rows. The first design read the block that *ends* first, whose keys are a safe limit. That is one block in a table in time order, but in a table without order its limit
+excluded nothing, and 20 rows read 32 of 35 MB. `TopRowSearch` reads the blocks that *start* first.
+
+A new DuckDB takes about 20 ms, which is more than a day's query. Reusing one would share its state between tenants, so a process opens the next one in the background instead.
+
+## Changes from Python
+
+Python's upserts and deletes could have been mutations that a node runs as a client. The node's own attempts would then need the caller's identity and fences, and a mistake there breaks P3. Instead nodes only compute parts of the commit
+(`prepare.proto`), and Python sends it through the code that already decides outcomes. A node cannot evaluate a predicate, so Python does, and sends a bitmap for each block. A node copies each block in its own request, so no request grows with the delete.
+
+Python's executors refuse work once the main thread has ended, which would have failed the queries of other threads. The client uses plain threads.
+
+## Open
+
+- A filter that is known only at run time, such as a join with a calendar, skips nothing. Neither does `ORDER BY ... LIMIT` under a filter.
+- `UUID`, `BOOLEAN` and `TIME` have no bounds.
