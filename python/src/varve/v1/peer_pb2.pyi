@@ -50,7 +50,7 @@ class PeerResponse(_message.Message):
     def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., ready_shards: _Optional[_Iterable[int]] = ..., report: _Optional[_Union[NodeReport, _Mapping]] = ...) -> None: ...
 
 class NodeReport(_message.Message):
-    __slots__ = ("thread_wait_us", "store_write_ms", "writing", "excess_log_stall_ms", "warm", "slowed", "unreadable_key", "unwritable_key", "link_saturated", "written_bytes_per_second")
+    __slots__ = ("thread_wait_us", "store_write_ms", "writing", "excess_log_stall_ms", "warm", "slowed", "unreadable_key", "unwritable_key", "link_saturated", "written_bytes_per_second", "link_queued")
     THREAD_WAIT_US_FIELD_NUMBER: _ClassVar[int]
     STORE_WRITE_MS_FIELD_NUMBER: _ClassVar[int]
     WRITING_FIELD_NUMBER: _ClassVar[int]
@@ -61,6 +61,7 @@ class NodeReport(_message.Message):
     UNWRITABLE_KEY_FIELD_NUMBER: _ClassVar[int]
     LINK_SATURATED_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    LINK_QUEUED_FIELD_NUMBER: _ClassVar[int]
     thread_wait_us: int
     store_write_ms: int
     writing: bool
@@ -71,7 +72,8 @@ class NodeReport(_message.Message):
     unwritable_key: str
     link_saturated: bool
     written_bytes_per_second: int
-    def __init__(self, thread_wait_us: _Optional[int] = ..., store_write_ms: _Optional[int] = ..., writing: bool = ..., excess_log_stall_ms: _Optional[int] = ..., warm: bool = ..., slowed: bool = ..., unreadable_key: _Optional[str] = ..., unwritable_key: _Optional[str] = ..., link_saturated: bool = ..., written_bytes_per_second: _Optional[int] = ...) -> None: ...
+    link_queued: bool
+    def __init__(self, thread_wait_us: _Optional[int] = ..., store_write_ms: _Optional[int] = ..., writing: bool = ..., excess_log_stall_ms: _Optional[int] = ..., warm: bool = ..., slowed: bool = ..., unreadable_key: _Optional[str] = ..., unwritable_key: _Optional[str] = ..., link_saturated: bool = ..., written_bytes_per_second: _Optional[int] = ..., link_queued: bool = ...) -> None: ...
 
 class MoveShards(_message.Message):
     __slots__ = ("target", "shards")

@@ -2,8 +2,11 @@ package io.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.client.Database;
 import io.varve.server.placement.PlacementOptions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -42,6 +45,30 @@ class LeaderSetTest {
         load.clearLatencies();
         load.runFor(Duration.ofSeconds(2));
         assertThat(load.awaitMaxCommitMillis()).isLessThan(500);
+    }
+
+    @Test
+    void spareWithoutTheStoreDelaysOnlyTheFirstLargeCommits() {
+        VirtualCluster cluster = startCluster(4, 6, 15_000);
+        List<VirtualProcess> processes = new ArrayList<>(cluster.processes.values());
+        processes.sort(Comparator.comparing(findLeaders(cluster)::contains));
+        Database database = new VirtualProcess(cluster, "worker")
+                .newClientBuilder(processes.stream().map(process -> process.address).toList())
+                .build()
+                .getDatabase(cluster.createDatabase(0, "acme"));
+        byte[] block = new byte[2 << 20];
+        cluster.environment.getRandom().nextBytes(block);
+
+        processes.get(0).isStoreReachable = false;
+        List<Long> latenciesMillis = new ArrayList<>();
+        for (int count = 0; count < 40; count++) {
+            long startNanos = cluster.environment.nanoTime();
+            cluster.environment.await(database.newCommit().addBlock("events", block).commitAsync());
+            latenciesMillis.add((cluster.environment.nanoTime() - startNanos) / 1_000_000);
+            cluster.runSeconds(1);
+        }
+
+        assertThat(latenciesMillis).filteredOn(millis -> millis > 500).hasSize(1);
     }
 
     @Test

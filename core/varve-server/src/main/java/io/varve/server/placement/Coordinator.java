@@ -14,6 +14,7 @@ import io.varve.server.membership.ClusterView;
 import io.varve.server.membership.ControlLoop;
 import io.varve.server.membership.KnownNodes;
 import io.varve.server.membership.Membership;
+import io.varve.server.routing.LinkGate;
 import io.varve.server.routing.ShardRoute;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -59,6 +60,7 @@ public final class Coordinator {
     private final ClusterView view;
     private final Membership membership;
     private final TimedStore timedStore;
+    private final LinkGate linkGate;
     private final NodeReporter reporter;
     private final NodeReports reports;
     private final Evictor evictor;
@@ -105,6 +107,7 @@ public final class Coordinator {
             Supplier<CompletableFuture<Void>> warmUp) {
         this.loop = loop;
         this.timedStore = timedStore;
+        linkGate = new LinkGate(context.store().getEnvironment());
         nodeId = self.getId();
         minLeaderCount = options.minLeaderCount();
         batchMillis = MIN_BATCH_MILLIS + shardCount / SHARDS_PER_BATCH_MILLI;
@@ -175,6 +178,10 @@ public final class Coordinator {
         return controllers.getRoutes();
     }
 
+    public LinkGate getLinkGate() {
+        return linkGate;
+    }
+
     public ClusterDescriptor getStatus() {
         return status.get();
     }
@@ -204,6 +211,7 @@ public final class Coordinator {
                 controllers.getWriteStallNanos(), placement.isIdle(), ledShards, controllers.isTakingOverFromPeer());
         announcer.announceLoads(ledShards, placement, reporter.isUnderPressure());
         uploadCapacity.set(placement.describeUploadCapacity(view.getSelf().getId(), reporter.getLinkBudget()));
+        linkGate.setLimit(reporter.getActiveByteLimit());
         controllers.checkRoots();
         if (phase != Phase.STOPPED) {
             view.setOwnCapacity(reporter.getCapacity(), reporter.isStoreImpaired());

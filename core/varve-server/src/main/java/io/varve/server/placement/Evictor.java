@@ -126,6 +126,7 @@ final class Evictor {
         }
         outliers.stream()
                 .filter(entry -> placement.getNodeWeight(entry.node.getId()) > 0 && isJudged.test(entry.node.getId()))
+                .filter(entry -> !entry.isMeasuringLink())
                 .filter(entry -> entry.degradedMillis >= MIN_OUTLIER_MILLIS
                         || entry.outlierMillis >= entry.getReliefDelayMillis() + RELIEF_TIMEOUT_MILLIS)
                 .max(Comparator.comparingLong(NodeReports.Entry::getDelayMillis))

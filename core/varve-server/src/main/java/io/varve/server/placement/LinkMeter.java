@@ -36,12 +36,21 @@ final class LinkMeter {
 
     private static final double MIN_FULL_LINK_SHARE = 0.75;
 
-    /** The rates are in bytes a second. {@code measuredRate} is 0 without a recent saturation, and {@code recentRate} covers about a second. */
-    record Estimate(long measuredRate, long sustainedRate, long recentRate, boolean isSaturated) {}
+    /**
+     * The rates are in bytes a second.
+     *
+     * @param measuredRate 0 without a recent saturation
+     * @param recentRate that of about the last second
+     * @param minLatencyMillis that of the fastest write in about the last second
+     * @param isQueued whether many bytes are pending although a recent write was fast, which a slow store would not allow
+     */
+    record Estimate(long measuredRate, long sustainedRate, long recentRate, long minLatencyMillis, boolean isQueued, boolean isSaturated) {}
 
     private final RecentMedian largeWriteMillis = new RecentMedian();
     private long pendingBytes;
     private long answeredBytes;
+    private int tickFastestMillis = Integer.MAX_VALUE;
+    private long lastFastWriteMillis;
 
     private long windowStartMillis;
     private long windowStartBytes;
@@ -49,6 +58,8 @@ final class LinkMeter {
     /** Omits the writes that started in an earlier window. They may have crossed the link then, so they prove no rate. */
     private long windowBytes;
 
+    private int windowFastestMillis = Integer.MAX_VALUE;
+    private int previousFastestMillis = Integer.MAX_VALUE;
     private long recentBytesPerSecond;
     private double peakBytesPerSecond;
 
@@ -82,6 +93,8 @@ final class LinkMeter {
 
     /** {@code latencyMillis} is adjusted for the size of the write. */
     synchronized void recordLatency(int byteCount, int latencyMillis) {
+        tickFastestMillis = Math.min(tickFastestMillis, latencyMillis);
+        windowFastestMillis = Math.min(windowFastestMillis, latencyMillis);
         if (byteCount >= MIN_LARGE_WRITE_BYTES) {
             largeWriteMillis.addSample(latencyMillis);
         }
@@ -92,7 +105,11 @@ final class LinkMeter {
         minLatencyMillis = writeMillis > 0 ? Math.min(minLatencyMillis, writeMillis) : minLatencyMillis;
         advanceWindow(nowMillis);
         advancePeriod(nowMillis);
+        long fastestMillis = Math.min(windowFastestMillis, previousFastestMillis);
         long usualMillis = Math.min(minLatencyMillis, previousMinLatencyMillis);
+        lastFastWriteMillis = NodeReports.isOutlier(tickFastestMillis, usualMillis) ? lastFastWriteMillis : nowMillis;
+        tickFastestMillis = Integer.MAX_VALUE;
+        boolean isQueued = pendingBytes >= MIN_PENDING_BYTES && nowMillis - lastFastWriteMillis < WINDOW_MILLIS;
         if (isShortOfCpuTime
                 || pendingBytes < MIN_PENDING_BYTES
                 || !NodeReports.isOutlier(largeWriteMillis.getMedian(), usualMillis)) {
@@ -105,7 +122,7 @@ final class LinkMeter {
             measuredBytesPerSecond = Math.max(queuedRate, (long) peakBytesPerSecond);
             measurementMillis = nowMillis;
             sustainedBytesPerSecond = Math.min(sustainedBytesPerSecond, measuredBytesPerSecond);
-            return new Estimate(measuredBytesPerSecond, sustainedBytesPerSecond, queuedRate, true);
+            return new Estimate(measuredBytesPerSecond, sustainedBytesPerSecond, queuedRate, fastestMillis, isQueued, true);
         }
         if (nowMillis - measurementMillis >= MEASUREMENT_EXPIRY_MILLIS
                 || peakBytesPerSecond > REFUTING_RATE_FACTOR * (double) measuredBytesPerSecond) {
@@ -114,7 +131,7 @@ final class LinkMeter {
         boolean isStillFull = measuredBytesPerSecond > 0
                 && nowMillis - measurementMillis < SATURATION_HOLD_MILLIS
                 && (double) recentBytesPerSecond >= MIN_FULL_LINK_SHARE * (double) measuredBytesPerSecond;
-        return new Estimate(measuredBytesPerSecond, sustainedBytesPerSecond, recentBytesPerSecond, isStillFull);
+        return new Estimate(measuredBytesPerSecond, sustainedBytesPerSecond, recentBytesPerSecond, fastestMillis, isQueued, isStillFull);
     }
 
     synchronized void clearMeasurement() {
@@ -130,6 +147,8 @@ final class LinkMeter {
             windowStartBytes = answeredBytes;
             windowStartMillis = nowMillis;
             windowBytes = 0;
+            previousFastestMillis = windowFastestMillis;
+            windowFastestMillis = Integer.MAX_VALUE;
         }
     }
 

@@ -1,6 +1,7 @@
 package io.varve.server.placement;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.varve.protocol.v1.NodeCapacity;
 import io.varve.protocol.v1.NodeReport;
 import io.varve.server.membership.ControlLoop;
@@ -26,6 +27,15 @@ final class NodeReporter {
 
     /** Every announcement reaches every node, so a smaller change of the link's rate is not announced. */
     private static final double MIN_LINK_RATE_CHANGE = 0.15;
+
+    /**
+     * A saturated link gets the commits of this many of its fastest recent writes. On a full link, small writes stay fast. On a slow
+     * store none does, and a limit below the latency of a commit would only lower the throughput.
+     */
+    private static final long QUEUE_MILLIS_PER_WRITE_MILLI = 8;
+
+    private static final long MIN_QUEUE_MILLIS = 400;
+    private static final long MAX_QUEUE_MILLIS = 3000;
 
     private final ControlLoop loop;
     private final Heartbeat heartbeat;
@@ -105,6 +115,13 @@ final class NodeReporter {
                 : Long.MAX_VALUE;
     }
 
+    /** Returns the limit of the {@link io.varve.server.routing.LinkGate}. */
+    long getActiveByteLimit() {
+        long queueMillis = Longs.constrainToRange(
+                QUEUE_MILLIS_PER_WRITE_MILLI * link.minLatencyMillis(), MIN_QUEUE_MILLIS, MAX_QUEUE_MILLIS);
+        return link.isSaturated() ? link.measuredRate() * queueMillis / 1000 : Long.MAX_VALUE;
+    }
+
     /** Returns whether this node may serve less than its clients would send. */
     boolean isUnderPressure() {
         return loop.getThreadPressure().getLevel() > 0 || link.isSaturated();
@@ -142,6 +159,7 @@ final class NodeReporter {
                 .setExcessLogStallMs(Ints.saturatedCast(Math.max(0, logStallMillis - MAX_HEALTHY_STALL_MILLIS)))
                 .setUnreadableKey(store.getKeyMonitor().getUnreadableKey())
                 .setUnwritableKey(store.getKeyMonitor().getUnwritableKey())
+                .setLinkQueued(link.isQueued())
                 .setLinkSaturated(link.isSaturated())
                 .setWrittenBytesPerSecond(link.recentRate())
                 .setWarm(isWarm)

@@ -30,8 +30,13 @@ final class NodeReports {
     /** A smaller difference is noise, or costs less than a change of leaders. */
     private static final long OUTLIER_MARGIN_MILLIS = 75;
 
-    /** A node with a slow store sends fewer hedges, and so writes less than its peers. */
-    private static final double MIN_PEER_RATE_SHARE = 0.9;
+    /** At the onset of a saturation, many writes are partly sent, so the first measurements are too low by up to this factor. */
+    private static final double MIN_LINK_RATE_SHARE = 0.5;
+
+    /** Applies if the store may be the cause. A node then sends fewer hedges, and so writes less than its peers. */
+    private static final double MIN_STORE_RATE_SHARE = 0.9;
+
+    private static final long LINK_MEASUREMENT_MILLIS = 1600;
 
     /** Outlasts the backlog of a takeover. */
     static final long MIN_RELIEF_DELAY_MILLIS = 3000;
@@ -100,12 +105,16 @@ final class NodeReports {
             return isOutlier(hostDelayMillis, hostDelays.getPeerMedian(hostDelayMillis, Integer.MAX_VALUE));
         }
 
-        /** Returns whether its link is full although it carries as much as those of its peers. Its shards would fill any other. */
+        /** Returns whether its link is full although it carries about as much as those of its peers. Its shards would fill any other. */
         boolean isLimitedByLink() {
-            return report.getLinkSaturated()
-                    && report.getWrittenBytesPerSecond()
-                            >= MIN_PEER_RATE_SHARE
-                                    * (double) writeRates.getPeerMedian(report.getWrittenBytesPerSecond(), 0);
+            long rate = report.getWrittenBytesPerSecond();
+            double minShare = report.getLinkQueued() ? MIN_LINK_RATE_SHARE : MIN_STORE_RATE_SHARE;
+            return report.getLinkSaturated() && (double) rate >= minShare * (double) writeRates.getPeerMedian(rate, 0);
+        }
+
+        /** Returns whether it is too early to tell if {@link #isLimitedByLink}. */
+        boolean isMeasuringLink() {
+            return report.getLinkQueued() && outlierMillis < LINK_MEASUREMENT_MILLIS && !hasSlowHost();
         }
 
         private void updateHostDelay() {

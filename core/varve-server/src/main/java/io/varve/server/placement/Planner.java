@@ -38,6 +38,9 @@ final class Planner {
     /** After a change of leader that it did not order, the planner waits for further ones, and for their backlog. */
     private static final long FAILOVER_MILLIS = 1500;
 
+    /** Links are then about three quarters full on average. Those that are saturated differ from moment to moment. */
+    private static final double MAX_RELIEF_UTILIZATION = 1.5;
+
     private static final long MOVE_TIMEOUT_MILLIS = 15_000;
 
     private final ControlLoop loop;
@@ -84,7 +87,7 @@ final class Planner {
                         shard -> nowMillis < stayEndMillis[shard],
                         pendingTargetIds)
                 .computeMoves()
-                .forEach(move -> startMove(move, placement.isIdle()));
+                .forEach(move -> startMove(move, placement));
     }
 
     /** Returns the nodes that should lead: with spares if most are saturated, and without those that have long been surplus. */
@@ -110,18 +113,19 @@ final class Planner {
                 ? !placement.hasStoreFault(id) || (entry != null && entry.isCurrent() && !entry.hasStoreLoss())
                 : entry != null && entry.isWarmAndCalm(CALM_MILLIS) && hasNoHold(id);
         return new NodeStatus(
-                getCondition(id),
+                getCondition(id, placement),
                 acceptsShards,
                 movingIds.contains(id),
                 entry != null && entry.peakOverloadedCount > 1);
     }
 
-    private Condition getCondition(String id) {
+    private Condition getCondition(String id, Placement placement) {
         NodeReports.Entry entry = reports.findEntry(id);
         if (entry == null || !entry.isCurrent()) {
             return Condition.UNKNOWN;
         }
-        if (entry.saturatedMillis >= entry.getReliefDelayMillis()) {
+        boolean areAllLinksFull = entry.isLimitedByLink() && placement.getMeanUtilization() > MAX_RELIEF_UTILIZATION;
+        if (entry.saturatedMillis >= entry.getReliefDelayMillis() && !areAllLinksFull) {
             return Condition.OVERLOADED;
         }
         return entry.isWarmAndCalm(1) ? Condition.CALM : Condition.BUSY;
@@ -132,10 +136,11 @@ final class Planner {
         return hold == null || hold.hasElapsed();
     }
 
-    private void startMove(Move move, boolean isIdle) {
+    private void startMove(Move move, Placement placement) {
+        boolean isIdle = placement.isIdle();
         String donorId = move.donor().getId();
         String targetId = move.target().getId();
-        if (getCondition(donorId) == Condition.OVERLOADED && hasNoHold(donorId)) {
+        if (getCondition(donorId, placement) == Condition.OVERLOADED && hasNoHold(donorId)) {
             LOGGER.info("Node {} is overloaded, so it gives shards to node {}", donorId, targetId);
             holds.computeIfAbsent(donorId, id -> Backoff.newExclusion(loop)).recordFailure();
         }

@@ -27,6 +27,7 @@ public final class RequestRouter {
     private static final int MAX_UPLOAD_COUNT = 3;
 
     private final List<ShardRoute> routes;
+    private final LinkGate linkGate;
     private final MemoryPool memoryPool;
     private final MutationPreparer preparer;
     private final BlockUploader uploader;
@@ -42,8 +43,10 @@ public final class RequestRouter {
             ShardContext context,
             Transport transport,
             long blockCacheBytes,
-            FlowControl flowControl) {
+            FlowControl flowControl,
+            LinkGate linkGate) {
         this.routes = routes;
+        this.linkGate = linkGate;
         Environment environment = context.store().getEnvironment();
         memoryPool = context.memoryPool();
         EventLoop eventLoop = environment.newEventLoop();
@@ -92,7 +95,7 @@ public final class RequestRouter {
             ShardRoute route, Request request, MemoryPool.Reservation reservation) {
         try {
             return reservation.tryResize(RequestMemory.estimateBytes(request))
-                    ? dispatchRequest(route, request)
+                    ? linkGate.admitRequest(request, () -> dispatchRequest(route, request))
                     : CompletableFuture.completedFuture(reservation.describeRefusal());
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
@@ -150,6 +153,10 @@ public final class RequestRouter {
             return CompletableFuture.completedFuture(Failures.newResponse(
                     FailureCode.STORE_UNAVAILABLE,
                     "The upload generation expired during each of " + MAX_UPLOAD_COUNT + " uploads"));
+        }
+        Response refusal = storeFailureReporter.findUploadRefusal();
+        if (refusal != null) {
+            return CompletableFuture.completedFuture(refusal);
         }
         return uploader.uploadBlocks(route, request, uploaded -> leaderCaller.callLeader(route, uploaded))
                 .thenCompose(response -> uploadIfRequired(route, request, response, uploadCount + 1));

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** Tells callers why their mutations stall while this node's store writes keep failing. Thread-safe. */
 final class StoreFailureReporter {
@@ -66,6 +67,15 @@ final class StoreFailureReporter {
             scheduleScan();
         }
         return result;
+    }
+
+    /** Returns the refusal of an upload that has not begun, if no write of this node has succeeded during a lasting failure. */
+    @Nullable
+    Response findUploadRefusal() {
+        StorageException cause = writeFailures.findCause();
+        return (cause != null && writeFailures.isStalled(environment.nanoTime()))
+                ? Failures.newResponse(FailureCode.STORE_UNAVAILABLE, explainFailure(cause))
+                : null;
     }
 
     private void scheduleScan() {

@@ -6,6 +6,7 @@ import io.varve.client.internal.flow.RetryBudget;
 import io.varve.client.internal.flow.Window;
 import io.varve.client.internal.routing.NodeState;
 import io.varve.client.internal.routing.Router;
+import io.varve.client.internal.routing.ShardMap;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
@@ -137,6 +138,9 @@ final class AttemptScheduler {
             releasePermit();
             backoffNanos = Longs.constrainToRange(backoffNanos * 3 / 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
         }
+        if (failure.getCode() == FailureCode.STORE_UNAVAILABLE) {
+            attempt.selection.node().recordStoreFailure(nowNanos);
+        }
         cancelRouteWatch();
         long minDelayNanos = Math.max(backoffNanos / 2, TimeUnit.MILLISECONDS.toNanos(failure.getRetryDelayMs()));
         attempt.failureCode = failure.getCode();
@@ -220,6 +224,9 @@ final class AttemptScheduler {
                 + 2 * attempt.selection.latency().getRecentNanos();
         if (!hasReached(attempt.sendNanos + stallNanos, nowNanos)) {
             return null;
+        }
+        if (attempt.selection.shard() == ShardMap.UNKNOWN_SHARD) {
+            attempt.selection.node().recordStoreFailure(nowNanos);
         }
         Attempt resend = sendWithClaim(router.selectNode(request, attempt.selection.node()), nowNanos);
         stallCount += resend == null ? 0 : 1;

@@ -2,6 +2,7 @@ package io.varve.client.internal.flow;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Failure;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class FlowController {
     /** An estimate of the heap that a pending call uses besides its request. */
     private static final int CALL_OVERHEAD_BYTES = 1024;
+
+    private static final int READ_RESERVE_DIVISOR = 8;
 
     private static final long EXPIRY_INTERVAL_NANOS = Window.SHED_EXPIRY_NANOS / 6;
 
@@ -48,7 +51,11 @@ public final class FlowController {
         long byteCount = (long) request.getSerializedSize() + CALL_OVERHEAD_BYTES;
         long previousBytes = pendingBytes.getAndAdd(byteCount);
         response.thenRun(() -> pendingBytes.addAndGet(-byteCount));
-        while (previousBytes >= maxPendingBytes && !Requests.hasReservedCapacity(request)) {
+        // Mutations that are in flight or have a key cannot be evicted, so reads need room of their own.
+        long limitBytes = Requests.getKind(request) == Requests.Kind.MUTATION
+                ? maxPendingBytes
+                : LongMath.saturatedAdd(maxPendingBytes, maxPendingBytes / READ_RESERVE_DIVISOR);
+        while (previousBytes >= limitBytes && !Requests.hasReservedCapacity(request)) {
             Response failure = Failures.newResponse(
                     FailureCode.OVERLOADED,
                     "Pending calls of this client hold " + previousBytes + " bytes; maxPendingBytes is "
