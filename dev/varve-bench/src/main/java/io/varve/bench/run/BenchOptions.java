@@ -27,6 +27,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import io.varve.protocol.ConnectionString;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -147,6 +149,7 @@ public final class BenchOptions {
             names = "--endpoints",
             scope = INHERIT,
             paramLabel = "ENDPOINTS",
+            converter = EndpointsConverter.class,
             description =
                     "Uses the running cluster varve://CLUSTER_ID@HOST:PORT,... and leaves the new databases in it.")
     @Nullable
@@ -181,6 +184,15 @@ public final class BenchOptions {
 
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
+
+    /** Adds VARVE_CLUSTER_ID, which the other commands use too. The workers then get it with the endpoints. */
+    static final class EndpointsConverter implements ITypeConverter<String> {
+        @Override
+        public String convert(String value) {
+            String clusterId = System.getenv("VARVE_CLUSTER_ID");
+            return clusterId == null ? value : ConnectionString.parse(value).withClusterId(clusterId).toString();
+        }
+    }
 
     public boolean hasRate() {
         return rate != null;
