@@ -33,3 +33,37 @@ Each figure is one seed.
 | 130 nodes and 256 shards. The load rises for 4 s to what needs about 100 leaders | 63 lead at the end of the ramp, 83 a second later, and 99 after 5 s. The slowest commit takes 208 ms |
 | 8 nodes with 10 MB/s, of which 3 lead, get 60% of all links at once | All lead after 5 s, and no stream is sealed |
 | 3 such nodes get three times their capacity | No shard moves in 20 s, and no outcome is uncertain |
+
+## Beyond the links' capacity
+
+Three nodes with `tc tbf` links of 100 Mbit/s got twice the 249 commits/s that those carry inline. They ran on four cores of a busy machine, with a window of 20 s. Each row is one run.
+The goodput can exceed 249, because a saturated node uploads each block once in place of writing it twice.
+
+| | Commits/s | p50 | Uncertain | Failed reads | Takeovers in the window |
+|---|---|---|---|---|---|
+| Before | 233 | 16.7 s | 336 | 178 | 0 |
+| With `LinkGate`, and room for reads in the client | 382 and 330 | 0.8 and 1.0 s | 0 | 0 | 54 and 0 |
+
+- **The virtual cluster had hidden this,** because its link loses no packets. The nodes shed only a database with a backlog of its own, which none of 3,000 had. Up to 256 uploads then shared the link,
+  some took over 10 s, and the node answered the waiting commits with a timeout. `LinkGate` bounds the bytes in progress, and sheds after 300 ms.
+- A field in each response that tells clients to slow down was rejected: a shed does the same for every client, including those over HTTP.
+- A fixed limit of 400 ms of the measured rate would throttle a slow store to nothing, because each reduction lowers the next measurement. The limit grows with the latency of the fastest recent write.
+- The 54 takeovers began with an eviction. The first node to saturate was an outlier for 800 ms, 3 ms after its measurement was ready, and that was 6 MB/s, because many writes were partly sent.
+  An eviction now waits for the measurement if some writes are still fast. Relief then moved shards back and forth, and is now omitted while all links are nearly full.
+- The benchmark waited only 30 s for calls whose timeout is 60 s, and counted the rest as uncertain. That may explain a part of the 1,792 uncertain commits of release 0.4.0.
+
+## One health signal
+
+The planner classifies a node from its delay, its thread wait, its rate of decisions and its link. The commit "Classify nodes by their delay alone" uses only the delay, and tells an overload from a fault by
+whether the node has more than its share of the weight. Both use the same pure `MovePlan`. It is about 70 lines shorter, and it was reverted.
+
+| In virtual time | Delay alone | Kept |
+|---|---|---|
+| A node with busy CPUs loses its shards in 3 s | 5 of 8 seeds | 99 of 100 |
+| A starved node beside a saturated one | Both are evicted | Only the starved one |
+| Half of the nodes are starved for 5 s: moves, of at most 32 | 67 | 5 to 14 |
+| Spares after a saturation: late moves, of at most 2 | 7 | 1 |
+| The other four scenarios of `StabilityTest`, and a saturated cluster | Pass | Pass |
+
+The delay shows that a node is slow, but not whether its peers would be just as slow with its load. The weight does not show that either, because the nodes' speeds differ.
+The first version also gave spares no shard at all: the planner's own saturated link delayed each poll, so no node looked calm.

@@ -53,7 +53,8 @@ class LeaderSetTest {
         List<VirtualProcess> processes = new ArrayList<>(cluster.processes.values());
         processes.sort(Comparator.comparing(findLeaders(cluster)::contains));
         Database database = new VirtualProcess(cluster, "worker")
-                .newClientBuilder(processes.stream().map(process -> process.address).toList())
+                .newClientBuilder(
+                        processes.stream().map(process -> process.address).toList())
                 .build()
                 .getDatabase(cluster.createDatabase(0, "acme"));
         byte[] block = new byte[2 << 20];
@@ -63,7 +64,8 @@ class LeaderSetTest {
         List<Long> latenciesMillis = new ArrayList<>();
         for (int count = 0; count < 40; count++) {
             long startNanos = cluster.environment.nanoTime();
-            cluster.environment.await(database.newCommit().addBlock("events", block).commitAsync());
+            cluster.environment.await(
+                    database.newCommit().addBlock("events", block).commitAsync());
             latenciesMillis.add((cluster.environment.nanoTime() - startNanos) / 1_000_000);
             cluster.runSeconds(1);
         }

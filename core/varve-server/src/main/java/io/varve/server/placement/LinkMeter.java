@@ -44,7 +44,13 @@ final class LinkMeter {
      * @param minLatencyMillis that of the fastest write in about the last second
      * @param isQueued whether many bytes are pending although a recent write was fast, which a slow store would not allow
      */
-    record Estimate(long measuredRate, long sustainedRate, long recentRate, long minLatencyMillis, boolean isQueued, boolean isSaturated) {}
+    record Estimate(
+            long measuredRate,
+            long sustainedRate,
+            long recentRate,
+            long minLatencyMillis,
+            boolean isQueued,
+            boolean isSaturated) {}
 
     private final RecentMedian largeWriteMillis = new RecentMedian();
     private long pendingBytes;
@@ -122,7 +128,8 @@ final class LinkMeter {
             measuredBytesPerSecond = Math.max(queuedRate, (long) peakBytesPerSecond);
             measurementMillis = nowMillis;
             sustainedBytesPerSecond = Math.min(sustainedBytesPerSecond, measuredBytesPerSecond);
-            return new Estimate(measuredBytesPerSecond, sustainedBytesPerSecond, queuedRate, fastestMillis, isQueued, true);
+            return new Estimate(
+                    measuredBytesPerSecond, sustainedBytesPerSecond, queuedRate, fastestMillis, isQueued, true);
         }
         if (nowMillis - measurementMillis >= MEASUREMENT_EXPIRY_MILLIS
                 || peakBytesPerSecond > REFUTING_RATE_FACTOR * (double) measuredBytesPerSecond) {
@@ -131,7 +138,13 @@ final class LinkMeter {
         boolean isStillFull = measuredBytesPerSecond > 0
                 && nowMillis - measurementMillis < SATURATION_HOLD_MILLIS
                 && (double) recentBytesPerSecond >= MIN_FULL_LINK_SHARE * (double) measuredBytesPerSecond;
-        return new Estimate(measuredBytesPerSecond, sustainedBytesPerSecond, recentBytesPerSecond, fastestMillis, isQueued, isStillFull);
+        return new Estimate(
+                measuredBytesPerSecond,
+                sustainedBytesPerSecond,
+                recentBytesPerSecond,
+                fastestMillis,
+                isQueued,
+                isStillFull);
     }
 
     synchronized void clearMeasurement() {

@@ -74,12 +74,14 @@ class LinkGateTest {
         NewBlock.Builder block = NewBlock.newBuilder().setData(ByteString.copyFrom(new byte[blockBytes]));
         Request request = Request.newBuilder()
                 .setDatabase(database)
-                .setCommit(Commit.newBuilder().addChanges(TableChange.newBuilder().addAddedBlocks(block)))
+                .setCommit(
+                        Commit.newBuilder().addChanges(TableChange.newBuilder().addAddedBlocks(block)))
                 .build();
         return gate.admitRequest(request, () -> {
             startedDatabases.add(database);
             CompletableFuture<Response> response = new CompletableFuture<>();
-            environment.schedule(Duration.ofMillis(100).toNanos(), () -> response.complete(Response.getDefaultInstance()));
+            environment.schedule(
+                    Duration.ofMillis(100).toNanos(), () -> response.complete(Response.getDefaultInstance()));
             return response;
         });
     }

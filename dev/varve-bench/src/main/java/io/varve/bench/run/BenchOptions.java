@@ -12,6 +12,7 @@ import io.varve.bench.load.Window;
 import io.varve.bench.peer.Peer;
 import io.varve.client.VarveClient;
 import io.varve.node.options.CredentialOptions;
+import io.varve.protocol.ConnectionString;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.varve.protocol.ConnectionString;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -190,7 +190,9 @@ public final class BenchOptions {
         @Override
         public String convert(String value) {
             String clusterId = System.getenv("VARVE_CLUSTER_ID");
-            return clusterId == null ? value : ConnectionString.parse(value).withClusterId(clusterId).toString();
+            return clusterId == null
+                    ? value
+                    : ConnectionString.parse(value).withClusterId(clusterId).toString();
         }
     }
 
