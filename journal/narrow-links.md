@@ -55,14 +55,14 @@ The goodput can exceed 249, because a saturated node uploads each block once in 
 ## One health signal
 
 The planner classifies a node from its delay, its thread wait, its rate of decisions and its link. The commit "Classify nodes by their delay alone" uses only the delay, and tells an overload from a fault by
-whether the node has more than its share of the weight. Both use the same pure `MovePlan`. It is about 70 lines shorter, and it was reverted.
+whether the node has more than its share of the weight. Both use the same pure `MovePlan`. It is 57 lines shorter, and it was reverted.
 
 | In virtual time | Delay alone | Kept |
 |---|---|---|
 | A node with busy CPUs loses its shards in 3 s | 5 of 8 seeds | 99 of 100 |
 | A starved node beside a saturated one | Both are evicted | Only the starved one |
 | Half of the nodes are starved for 5 s: moves, of at most 32 | 67 | 5 to 14 |
-| Spares after a saturation: late moves, of at most 2 | 7 | 1 |
+| Spares after a saturation: late moves, of at most 2 | 7 | 0 or 1 |
 | The other four scenarios of `StabilityTest`, and a saturated cluster | Pass | Pass |
 
 The delay shows that a node is slow, but not whether its peers would be just as slow with its load. The weight does not show that either, because the nodes' speeds differ.

@@ -119,15 +119,16 @@ final class Evictor {
      */
     void evictOutlier(Placement placement, Predicate<String> isJudged) {
         List<NodeReports.Entry> outliers = reports.getEntries().stream()
-                .filter(entry -> entry.outlierMillis > 0 || entry.saturatedMillis > 0)
+                .filter(entry -> entry.outlierMillis > 0 || entry.overloadedMillis > 0)
                 .toList();
         if (outliers.isEmpty() || !hasRoom(placement, outliers.size())) {
             return;
         }
         outliers.stream()
                 .filter(entry -> placement.getNodeWeight(entry.node.getId()) > 0 && isJudged.test(entry.node.getId()))
+                .filter(entry -> !entry.isMeasuringLink())
                 .filter(entry -> entry.degradedMillis >= MIN_OUTLIER_MILLIS
-                        || entry.outlierMillis >= NodeReports.MIN_RELIEF_DELAY_MILLIS + RELIEF_TIMEOUT_MILLIS)
+                        || entry.outlierMillis >= entry.getReliefDelayMillis() + RELIEF_TIMEOUT_MILLIS)
                 .max(Comparator.comparingLong(NodeReports.Entry::getDelayMillis))
                 .ifPresent(this::evictOutlier);
     }

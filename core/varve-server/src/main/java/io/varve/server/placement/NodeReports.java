@@ -1,5 +1,6 @@
 package io.varve.server.placement;
 
+import io.varve.protocol.runtime.ThreadPressure;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.NodeReport;
 import io.varve.protocol.v1.PeerRequest;
@@ -29,20 +30,34 @@ final class NodeReports {
     /** A smaller difference is noise, or costs less than a change of leaders. */
     private static final long OUTLIER_MARGIN_MILLIS = 75;
 
-    private static final long MAX_QUEUE_MILLIS = 48;
-    private static final double MAX_SHARE_FACTOR = 1.2;
+    /** At the onset of a saturation, many writes are partly sent, so the first measurements are too low by up to this factor. */
+    private static final double MIN_LINK_RATE_SHARE = 0.5;
+
+    /** Applies if the store may be the cause. A node then sends fewer hedges, and so writes less than its peers. */
+    private static final double MIN_STORE_RATE_SHARE = 0.9;
+
+    private static final long LINK_MEASUREMENT_MILLIS = 1600;
 
     /** Outlasts the backlog of a takeover. */
     static final long MIN_RELIEF_DELAY_MILLIS = 3000;
+
+    private static final long MAX_RELIEF_DELAY_MILLIS = 18_000;
+
+    /** The mean of a shard's load needs about this long to forget a backlog. */
+    private static final long LOAD_DECAY_MILLIS = 6000;
 
     /** What is known of one node. Each duration is 0 unless its condition holds now. */
     final class Entry {
         final NodeDescriptor node;
         private long calmMillis;
+        long overloadedMillis;
         long outlierMillis;
 
         /** Since its overload began, while its wait has stayed above half of the threshold. Batching makes that wait oscillate. */
         long saturatedMillis;
+
+        /** The most nodes that were overloaded at once while it was saturated. It is kept until its load has decayed. */
+        long peakOverloadedCount;
 
         /** As an outlier that is not merely overloaded by its load. The rate of a saturated node can fall briefly. */
         long degradedMillis;
@@ -55,6 +70,7 @@ final class NodeReports {
         private long roundTripMillis;
         private long sendMillis = -POLL_INTERVAL_MILLIS;
         private long replyMillis = -MAX_AGE_MILLIS;
+        private long lastSaturatedMillis;
         private boolean isPending;
         private final KeyCheck readCheck = new KeyCheck(keyMonitor::probeKey);
         private final KeyCheck writeCheck = new KeyCheck(keyMonitor::probeWrite);
@@ -72,6 +88,13 @@ final class NodeReports {
             return report.getWarm() && calmMillis >= minMillis;
         }
 
+        /** Returns how long it is saturated before it gives shards away. An overload of many nodes probably passes, and moves would add to it. */
+        long getReliefDelayMillis() {
+            return (long) Math.min(
+                    MAX_RELIEF_DELAY_MILLIS,
+                    MIN_RELIEF_DELAY_MILLIS * Math.pow(2, Math.max(0, (double) peakOverloadedCount - 1)));
+        }
+
         /** Estimates the latency of a commit on this node. */
         long getDelayMillis() {
             return hostDelayMillis + Math.max(report.getStoreWriteMs(), report.getExcessLogStallMs());
@@ -80,6 +103,18 @@ final class NodeReports {
         /** Returns whether it is an outlier even without its store requests. */
         boolean hasSlowHost() {
             return isOutlier(hostDelayMillis, hostDelays.getPeerMedian(hostDelayMillis, Integer.MAX_VALUE));
+        }
+
+        /** Returns whether its link is full although it carries about as much as those of its peers. Its shards would fill any other. */
+        boolean isLimitedByLink() {
+            long rate = report.getWrittenBytesPerSecond();
+            double minShare = report.getLinkQueued() ? MIN_LINK_RATE_SHARE : MIN_STORE_RATE_SHARE;
+            return report.getLinkSaturated() && (double) rate >= minShare * (double) writeRates.getPeerMedian(rate, 0);
+        }
+
+        /** Returns whether it is too early to tell if {@link #isLimitedByLink}. */
+        boolean isMeasuringLink() {
+            return report.getLinkQueued() && outlierMillis < LINK_MEASUREMENT_MILLIS && !hasSlowHost();
         }
 
         private void updateHostDelay() {
@@ -131,24 +166,41 @@ final class NodeReports {
             return !readCheck.isConfirmed() || UnreadableKeyMonitor.isPrefix(report.getUnreadableKey());
         }
 
-        /** {@code storeMillis} is the lowest latency of any node's writes, so the rest of this node's delay is a queue. */
-        private void classifyNode(long elapsedMillis, long storeMillis, long medianQueueMillis, Placement placement) {
+        private void recordOverloadedCount(long overloadedCount) {
+            if (saturatedMillis > 0) {
+                lastSaturatedMillis = loop.getUptimeMillis();
+                peakOverloadedCount = Math.max(peakOverloadedCount, overloadedCount);
+            } else if (loop.getUptimeMillis() - lastSaturatedMillis >= LOAD_DECAY_MILLIS) {
+                peakOverloadedCount = 0;
+            }
+        }
+
+        private void classifyNode(long elapsedMillis, long medianWaitNanos, boolean hasLoad) {
             // The few writes of an idle node may all have gone to one slow key.
-            long delayMillis = report.getWriting() ? getDelayMillis() : Math.max(storeMillis, getDelayMillis() - report.getStoreWriteMs());
-            long queueMillis = delayMillis - storeMillis;
-            boolean isJudged = !placement.isIdle() && isCurrent();
-            boolean isOutlier = isJudged && isOutlier(delayMillis, getPeerDelayMillis(this));
-            boolean isSaturated = isJudged && queueMillis >= (saturatedMillis > 0 ? MAX_QUEUE_MILLIS / 2 : MAX_QUEUE_MILLIS);
-            boolean isCalm = isCurrent()
-                    && !isSaturated
-                    && !hasStoreLoss()
-                    && queueMillis <= Math.max(MAX_QUEUE_MILLIS / 2, medianQueueMillis / 2);
-            boolean exceedsShare = placement.isInLeaderSet(node.getId()) && (double) placement.getNodeWeight(node.getId())
-                    > MAX_SHARE_FACTOR * placement.getMeanUtilization() * placement.getCapacity(node.getId());
+            long delayMillis = getDelayMillis() - (report.getWriting() ? 0 : report.getStoreWriteMs());
+            boolean isOutlier =
+                    hasLoad && isCurrent() && !isLimitedByLink() && isOutlier(delayMillis, getPeerDelayMillis(this));
+            boolean isOverloaded =
+                    hasLoad && isCurrent() && (getWaitNanos() >= ThreadPressure.HIGH_NANOS || isLimitedByLink());
             boolean hasPartialStoreLoss = isCurrent() && (readCheck.isConfirmed() || writeCheck.isConfirmed());
             partialStoreLossMillis = hasPartialStoreLoss ? partialStoreLossMillis + elapsedMillis : 0;
+            // On hosts that other programs keep busy, even idle nodes wait.
+            boolean isCalm = isCurrent()
+                    && !isOutlier
+                    && !hasStoreLoss()
+                    && !isOverloaded
+                    && !report.getLinkSaturated()
+                    && getWaitNanos() <= Math.max(ThreadPressure.LOW_NANOS, medianWaitNanos / 2);
             outlierMillis = isOutlier ? outlierMillis + elapsedMillis : 0;
-            degradedMillis = (isOutlier && !exceedsShare) ? degradedMillis + elapsedMillis : 0;
+            overloadedMillis = isOverloaded ? overloadedMillis + elapsedMillis : 0;
+            boolean isSaturated = isOverloaded
+                    || (saturatedMillis > 0 && isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS / 2);
+            // A gradual saturation first shows as a slow node without overload, and then as a brief fall of its rate.
+            boolean isGradualOnset = isOverloaded && saturatedMillis == 0 && !hasSlowHost();
+            // A starved node reports both signs up to a second before its whole delay makes it an outlier.
+            boolean isStarved = isOverloaded && hasSlowHost() && report.getSlowed();
+            boolean isDegraded = isStarved || (isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed()));
+            degradedMillis = isDegraded ? degradedMillis + elapsedMillis : 0;
             saturatedMillis = isSaturated ? saturatedMillis + elapsedMillis : 0;
             calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
         }
@@ -191,6 +243,7 @@ final class NodeReports {
     private final Map<String, Entry> entries = new TreeMap<>();
     private PeerMedians delays = new PeerMedians(LongStream.empty());
     private PeerMedians hostDelays = delays;
+    private PeerMedians writeRates = delays;
     private long lastUpdateMillis;
 
     NodeReports(ControlLoop loop, UnreadableKeyMonitor keyMonitor) {
@@ -218,14 +271,13 @@ final class NodeReports {
         entries.values().forEach(Entry::updateHostDelay);
         delays = collectValues(Entry::getDelayMillis);
         hostDelays = collectValues(entry -> entry.hostDelayMillis);
-        long storeMillis = entries.values().stream()
-                .filter(entry -> entry.isCurrent() && entry.report.getStoreWriteMs() > 0)
-                .mapToLong(entry -> entry.report.getStoreWriteMs())
-                .min()
-                .orElse(0)
-                // The planner's own link delays all its polls.
-                + entries.values().stream().filter(Entry::isCurrent).mapToLong(entry -> entry.roundTripMillis).min().orElse(0);
-        entries.values().forEach(entry -> entry.classifyNode(elapsedMillis, storeMillis, delays.getMedian() - storeMillis, placement));
+        writeRates = collectValues(entry -> entry.report.getWrittenBytesPerSecond());
+        long medianWaitNanos = collectValues(Entry::getWaitNanos).getMedian();
+        entries.values().forEach(entry -> entry.classifyNode(elapsedMillis, medianWaitNanos, !placement.isIdle()));
+        long overloadedCount = entries.values().stream()
+                .filter(entry -> entry.overloadedMillis > 0)
+                .count();
+        entries.values().forEach(entry -> entry.recordOverloadedCount(overloadedCount));
     }
 
     long countSaturatedNodes(long minMillis) {

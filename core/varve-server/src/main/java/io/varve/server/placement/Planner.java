@@ -38,6 +38,9 @@ final class Planner {
     /** After a change of leader that it did not order, the planner waits for further ones, and for their backlog. */
     private static final long FAILOVER_MILLIS = 1500;
 
+    /** Links are then about three quarters full on average. Those that are saturated differ from moment to moment. */
+    private static final double MAX_RELIEF_UTILIZATION = 1.5;
+
     private static final long MOVE_TIMEOUT_MILLIS = 15_000;
 
     private final ControlLoop loop;
@@ -113,7 +116,7 @@ final class Planner {
                 getCondition(id, placement),
                 acceptsShards,
                 movingIds.contains(id),
-                /* mayHaveBacklog= */ false);
+                entry != null && entry.peakOverloadedCount > 1);
     }
 
     private Condition getCondition(String id, Placement placement) {
@@ -121,7 +124,8 @@ final class Planner {
         if (entry == null || !entry.isCurrent()) {
             return Condition.UNKNOWN;
         }
-        if (entry.saturatedMillis >= NodeReports.MIN_RELIEF_DELAY_MILLIS) {
+        boolean areAllLinksFull = entry.isLimitedByLink() && placement.getMeanUtilization() > MAX_RELIEF_UTILIZATION;
+        if (entry.saturatedMillis >= entry.getReliefDelayMillis() && !areAllLinksFull) {
             return Condition.OVERLOADED;
         }
         return entry.isWarmAndCalm(1) ? Condition.CALM : Condition.BUSY;
