@@ -45,7 +45,8 @@ The goodput can exceed 249, because a saturated node uploads each block once in 
 | With `LinkGate`, and room for reads in the client | 382 and 330 | 0.8 and 1.0 s | 0 | 0 | 54 and 0 |
 
 - **The virtual cluster had hidden this,** because its link loses no packets. The nodes shed only a database with a backlog of its own, which none of 3,000 had. Up to 256 uploads then shared the link,
-  some took over 10 s, and the node answered the waiting commits with a timeout. `LinkGate` bounds the bytes in progress, and sheds after 300 ms.
+  some took over 10 s, and the node answered the waiting commits with a timeout. `LinkGate` bounds the bytes in progress, and sheds after a second. The runs above used 300 ms.
+  With that, the sheds shrank a client's window until its commits went inline again, and 7 of 24 seeds of `OverloadTest` missed their goodput. With a second, none of 32 does.
 - A field in each response that tells clients to slow down was rejected: a shed does the same for every client, including those over HTTP.
 - A fixed limit of 400 ms of the measured rate would throttle a slow store to nothing, because each reduction lowers the next measurement. The limit grows with the latency of the fastest recent write.
 - The 54 takeovers began with an eviction. The first node to saturate was an outlier for 800 ms, 3 ms after its measurement was ready, and that was 6 MB/s, because many writes were partly sent.

@@ -77,6 +77,7 @@ So compare the failure rates of two commits over many seeds before you blame one
   inside the spread of an ordinary failover. Only a takeover with one round trip less would give it a margin.
 - In the second, the node reports a slow host and half of its usual rate a second before its whole delay makes it an outlier, and only then does the
   wait for its eviction begin. An overloaded node now counts as degraded from those two reports, and its rate is a mean of 300 ms instead of 500.
-  With the first change 1 of 30 seeds failed, and with both 1 of 100.
+  With the first change 1 of 30 seeds failed, and with both 1 of 100. Later changes made that 2 of 40: a node that had nearly stopped got so few store replies that its wait stayed at 20 ms.
+  A slowed node beside calm ones now counts too, and 40 of 40 seeds pass.
 - In the third, the planner waited for a new node's warm-up, and only then for 0.5 s without pressure. A read of the revision record in each handover
   then raised the mean time of three moves from 1.99 s to 2.08 s, against a limit of 2 s. The two waits now overlap, and 30 of 30 seeds pass.

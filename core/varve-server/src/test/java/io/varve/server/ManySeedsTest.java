@@ -2,16 +2,15 @@ package io.varve.server;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import io.varve.client.UnavailableException;
-import io.varve.client.UncertainOutcomeException;
 import java.util.List;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,7 +25,7 @@ class ManySeedsTest {
 
     private static final int FAILOVER_SEED_COUNT = 200;
 
-    /** About half of the seeds miss each limit here, and too few for a search at the usual utilization. */
+    /** The two survivors then get over a quarter more than they can serve. */
     private static final double HIGH_UTILIZATION = 0.85;
 
     static IntStream listSeeds() {
@@ -49,40 +48,21 @@ class ManySeedsTest {
         test.clusterRecoversFromFailoversThatOverloadTheSurvivors();
     }
 
-    @Test
-    @ExpectedToFail(value = "The survivors lack the capacity", withExceptions = AssertionError.class)
-    void allSeedsBoundLatencyOfFailovers() {
-        verifyFailovers(test -> {
-            try {
-                test.assertCommitsWereTimely();
-            } catch (CompletionException e) {
-                checkState(
-                        e.getCause() instanceof UnavailableException
-                                || e.getCause() instanceof UncertainOutcomeException,
-                        "A commit failed with %s; expected a timeout",
-                        e.getCause());
-                throw new AssertionError("A commit timed out", e);
-            }
-        });
+    static Stream<Arguments> listFailovers() {
+        return Stream.concat(
+                listSeeds().mapToObj(seed -> arguments(seed, HIGH_UTILIZATION)),
+                IntStream.rangeClosed(1, FAILOVER_SEED_COUNT)
+                        .mapToObj(seed -> arguments(seed, ColdRestartTest.FAILOVER_UTILIZATION)));
     }
 
-    @Test
-    @ExpectedToFail(value = "The planner still relieves or refills a node", withExceptions = AssertionError.class)
-    void allSeedsSettleAfterFailovers() {
-        verifyFailovers(ColdRestartTest::assertShardsHaveSettled);
-    }
-
-    private static void verifyFailovers(Consumer<ColdRestartTest> check) {
-        listSeeds().forEach(seed -> check.accept(runFailovers(seed, HIGH_UTILIZATION)));
-        IntStream.rangeClosed(1, FAILOVER_SEED_COUNT)
-                .forEach(seed -> check.accept(runFailovers(seed, ColdRestartTest.FAILOVER_UTILIZATION)));
-    }
-
-    private static ColdRestartTest runFailovers(int seed, double utilization) {
+    @ParameterizedTest
+    @MethodSource("listFailovers")
+    void boundsLatencyOfFailoversAndSettlesAfterThem(int seed, double utilization) {
         ColdRestartTest test = new ColdRestartTest(seed);
         test.measureTaskRate();
         test.runFailovers(utilization);
-        return test;
+        test.assertCommitsWereTimely();
+        test.assertShardsHaveSettled();
     }
 
     @Test

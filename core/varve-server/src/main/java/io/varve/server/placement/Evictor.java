@@ -36,6 +36,9 @@ final class Evictor {
     /** A node is evicted once the store has worked for this node for so long in all, whatever delays it had in between. */
     private static final long MAX_DEFERRAL_MILLIS = 5000;
 
+    /** After a delay of the whole store, the reports of all nodes that keep writing are normal again within this time. */
+    private static final long DELAY_RECOVERY_MILLIS = 2500;
+
     /** A slower check of the store counts as an outage. */
     private static final long MAX_CHECK_MILLIS = 2000;
 
@@ -73,7 +76,8 @@ final class Evictor {
         for (String id : ids) {
             long startMillis = impairmentStartMillis.computeIfAbsent(id, ignored -> nowMillis);
             if (hasRoom(placement, ids.size()) || nowMillis - startMillis >= MAX_IMPAIRMENT_MILLIS) {
-                evictAfterStoreCheck(id, "it cannot write to the store", () -> view.isStoreImpaired(id));
+                evictAfterStoreCheck(
+                        id, "it cannot write to the store", Heartbeat.RECOVERY_MILLIS, () -> view.isStoreImpaired(id));
             }
         }
     }
@@ -139,19 +143,23 @@ final class Evictor {
         if (entry.hasSlowHost()) {
             evictNode(entry.node.getId(), reason);
         } else {
-            evictAfterStoreCheck(entry.node.getId(), reason, () -> entry.outlierMillis > 0);
+            evictAfterStoreCheck(
+                    entry.node.getId(),
+                    reason,
+                    DELAY_RECOVERY_MILLIS,
+                    () -> entry.outlierMillis + entry.degradedMillis > 0);
         }
     }
 
     /** A fresh write must show that the store is not slow for all, which idle nodes would not have noticed. */
-    private void evictAfterStoreCheck(String id, String reason, BooleanSupplier isStillDue) {
+    private void evictAfterStoreCheck(String id, String reason, long recoveryMillis, BooleanSupplier isStillDue) {
         if (loop.getUptimeMillis() < nextAttemptMillis
                 || id.equals(view.getSelf().getId())) {
             return;
         }
         nextAttemptMillis = Long.MAX_VALUE;
         long startMillis = loop.getUptimeMillis();
-        loop.awaitResult("verify the store", heartbeat.verifyStoreHealth(), isHealthy -> {
+        loop.awaitResult("verify the store", heartbeat.verifyStoreHealth(recoveryMillis), isHealthy -> {
             nextAttemptMillis = loop.getUptimeMillis() + RETRY_MILLIS;
             long deferralMillis =
                     deferrals.getOrDefault(id, new Deferral(isStillDue, 0)).durationMillis();
@@ -164,6 +172,8 @@ final class Evictor {
             long limitMillis = (heartbeat.hasRecentFailures() ? 2 : 1) * MAX_DEFERRAL_MILLIS;
             if ((isHealthy.orElse(false) || deferralMillis >= limitMillis) && isStillDue.getAsBoolean()) {
                 evictNode(id, reason);
+                // A node cannot be evicted while it is suspected, and may refute that only briefly.
+                nextAttemptMillis = view.isEvicted(id) ? nextAttemptMillis : loop.getUptimeMillis();
             }
         });
     }

@@ -38,6 +38,9 @@ final class NodeReports {
 
     private static final long LINK_MEASUREMENT_MILLIS = 1600;
 
+    /** Both signs of a starvation are means of about a second already, so they need not last as long as a delay. */
+    private static final int STARVATION_WEIGHT = 2;
+
     /** Outlasts the backlog of a takeover. */
     static final long MIN_RELIEF_DELAY_MILLIS = 3000;
 
@@ -199,8 +202,13 @@ final class NodeReports {
             boolean isGradualOnset = isOverloaded && saturatedMillis == 0 && !hasSlowHost();
             // A starved node reports both signs up to a second before its whole delay makes it an outlier.
             boolean isStarved = isOverloaded && hasSlowHost() && report.getSlowed();
-            boolean isDegraded = isStarved || (isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed()));
-            degradedMillis = isDegraded ? degradedMillis + elapsedMillis : 0;
+            // A node that has nearly stopped gets few store replies, so its mean wait can stay below that of an
+            // outlier.
+            boolean isStalled =
+                    isOverloaded && !isGradualOnset && report.getSlowed() && medianWaitNanos < ThreadPressure.LOW_NANOS;
+            boolean isDegraded =
+                    isStarved || isStalled || (isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed()));
+            degradedMillis = isDegraded ? degradedMillis + (isStarved ? STARVATION_WEIGHT : 1) * elapsedMillis : 0;
             saturatedMillis = isSaturated ? saturatedMillis + elapsedMillis : 0;
             calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
         }

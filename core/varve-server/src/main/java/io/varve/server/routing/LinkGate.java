@@ -9,7 +9,6 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The other queues shed only a database with a backlog of its own, which none of thousands has. All their writes would then
  * share the link, until TCP starved some of them into timeouts and uncertain outcomes. Here the excess waits before any work
- * has begun, databases take turns, and a request that has waited too long is shed (R11). Those sheds open the clients' windows,
+ * has begun, databases take turns, and a request that has waited for a second is shed (R11). Those sheds open the clients' windows,
  * so the rest of the excess stays unsent.
  */
 public final class LinkGate {
     /** A smaller request costs the link less than its shed and its re-send would. */
     private static final int MIN_BLOCK_BYTES = 16 << 10;
 
-    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final Response SHED_RESPONSE = Failures.newOverloadResponse("The node's network link is saturated");
 
     private final AdmissionQueue queue;
@@ -52,7 +50,7 @@ public final class LinkGate {
             return execution.get();
         }
         CompletableFuture<Response> result = new CompletableFuture<>();
-        QueuedWork work = new QueuedWork(queue, request.getDatabase(), MAX_WAIT_NANOS) {
+        QueuedWork work = new QueuedWork(queue, request.getDatabase(), AdmissionQueue.MAX_WAIT_NANOS) {
             @Override
             protected Lane getLane() {
                 return Lane.BULK;

@@ -37,13 +37,13 @@ class LinkGateTest {
         List<CompletableFuture<Response>> responses = IntStream.range(0, 100)
                 .mapToObj(index -> sendCommit("tenant" + index, BLOCK_BYTES))
                 .toList();
-        environment.runFor(Duration.ofMillis(450));
+        environment.runFor(Duration.ofMillis(1150));
 
         assertThat(responses).allMatch(CompletableFuture::isDone);
-        assertThat(startedDatabases).hasSize(6);
+        assertThat(startedDatabases).hasSize(20);
         assertThat(responses)
                 .filteredOn(response -> Failures.hasCode(response.join(), FailureCode.OVERLOADED))
-                .hasSize(94);
+                .hasSize(80);
     }
 
     @Test
