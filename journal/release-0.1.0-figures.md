@@ -369,7 +369,7 @@ for one node's loss, and the slowest read 1.6 s.
 
 ### Overload
 
-A node [sheds](../docs/flow-control.md) what it cannot serve. Above 90% of its CPUs it also writes fewer, larger segments, without
+A node [sheds](../docs/placement.md#overload) what it cannot serve. Above 90% of its CPUs it also writes fewer, larger segments, without
 simultaneous copies. [The design](overload.md) has the reasons.
 
 The results below are of release 0.1.0: medians (ranges) of three scaled runs of `bin/varve bench overload`, on 32 cores that other work kept

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The invariants I1 to I5 of docs/placement.md, on 8 nodes with 256 shards and limited CPUs. In virtual time. */
+/** The invariants I1 to I5 of {@link io.varve.server.placement}, on 8 nodes with 256 shards and limited CPUs. In virtual time. */
 @Tag("slow")
 @Tag("cpu-bound")
 @ParameterizedClass
