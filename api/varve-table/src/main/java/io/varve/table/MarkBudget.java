@@ -4,7 +4,7 @@ import io.varve.protocol.Limits;
 
 /** Decides how many rows one commit marks, instead of rewriting their blocks. It leaves room below the leader's limits for concurrent marks. */
 final class MarkBudget {
-    /** Each mark writes its block's whole vector, so a rewrite costs less once a vector has about this many rows. */
+    /** Every listing returns a block's whole vector. Beyond this many rows, a rewrite adds little to the cost of each mark. */
     static final int MAX_BLOCK_ROW_COUNT = Limits.MAX_MARKED_ROWS_PER_BLOCK / 2;
 
     private int remainingBlockCount = Limits.MAX_MARKED_BLOCKS_PER_COMMIT;

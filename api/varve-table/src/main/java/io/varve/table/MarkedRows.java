@@ -88,7 +88,7 @@ public final class MarkedRows {
     static boolean isHeavilyMarked(String table, BlockInfo block) {
         int markedCount = block.getMarkedRowCount();
         return markedCount > 0
-                && (markedCount >= MarkBudget.MAX_BLOCK_ROW_COUNT / 4
+                && (markedCount >= MarkBudget.MAX_BLOCK_ROW_COUNT / 2
                         || COMPACTED_SHARE_DIVISOR * markedCount
                                 >= markedCount
                                         + BlockStatistics.ofBlock(table, block).rowCount());

@@ -27,7 +27,7 @@ public final class Limits {
     /** One decision writes all vectors of a commit. */
     public static final int MAX_MARKED_BLOCKS_PER_COMMIT = 4096;
 
-    /** Includes the earlier marks of the commit's marked blocks, because it writes their vectors whole. */
+    /** Includes the earlier marks of the commit's marked blocks, because the leader decodes them all. */
     public static final int MAX_MARKED_ROWS_PER_COMMIT = 500_000;
 
     /** Applies to the {@code deleted_rows} of a commit, which its manifest holds. */

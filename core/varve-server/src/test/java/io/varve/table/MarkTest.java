@@ -186,7 +186,7 @@ class MarkTest extends TransactionTestBase {
     @Test
     void compactionAppliesOnlyManyMarksOfAFullBlock() {
         appendRows(database, listRows(0, 400_000, 0));
-        upsertIds(id -> id < 1000 || id == 399_999, 1);
+        upsertIds(id -> id < 1500 || id == 399_999, 1);
 
         new Table(database, "t").compactBlocks(WriteOptions.DEFAULT);
 

@@ -183,7 +183,7 @@ public final class Blocks {
         for (long blockId : blockIds) {
             byte[] key = Keys.append(tableKey, blockId);
             reads.add(() -> findBlock(view, key));
-            reads.add(() -> DeletionVectors.findVector(view, key, lineage));
+            reads.add(() -> DeletionVectors.prefetchVector(view, key, lineage));
         }
         view.prefetch(reads);
     }

@@ -1,10 +1,13 @@
 package io.varve.engine.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DeletionVectorRecord;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
 import io.varve.engine.state.CatalogRecords;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
@@ -21,25 +24,82 @@ import java.util.Optional;
 /**
  * Reads the marked rows of blocks. A mark deletes a row without a rewrite of its block, and {@link RowMarker} writes it.
  *
- * <p>An entry is keyed by database, table, block id and inverted version, and holds all rows that are marked up to that version. The
- * newest entry within a {@link Lineage} counts, so restores and old versions need no rule of their own. For example, version 5 marks
- * row 7 and version 6 row 9, and version 7 restores version 5. The entries are 5: [7] and 6: [7, 9], and version 7 reads [7].
+ * <p>An entry is keyed by database, table, block id and inverted version. The newest entry within a {@link Lineage} counts, so restores
+ * and old versions need no rule of their own. It holds either all rows that are marked up to its version, or those since an earlier such
+ * entry, its <em>base</em>. For example, version 5 marks row 7 and version 6 row 9, and version 7 restores version 5. The entries are 5: [7]
+ * and 6: [9] with base 5. Version 6 reads [7, 9], and version 7 reads [7].
  */
 public final class DeletionVectors {
-    static final StateFamily<DeletionVector> VECTORS = new StateFamily<>(
-            Family.DELETION_VECTORS,
-            DeletionVectorRecord.parser(),
-            CatalogRecords::toRecord,
-            CatalogRecords::toMessage);
+    private static final StateFamily<DeletionVectorRecord> ENTRIES =
+            new StateFamily<>(Family.DELETION_VECTORS, DeletionVectorRecord.parser());
 
     private DeletionVectors() {}
 
-    /** Returns the vector of a block in the version of {@code lineage}. Without a marked row, its version is zero. */
-    static DeletionVector findVector(IndexView view, byte[] blockKey, Lineage lineage) {
-        DeletionVector vector = lineage.getDatabase().getHasDeletionVectors()
-                ? VersionedEntries.findEntry(view, VECTORS, blockKey, lineage)
+    /** Returns the entry of a block that counts in the version of {@code lineage}. Without a marked row, its version is zero. */
+    static DeletionVectorRecord findEntry(IndexView view, byte[] blockKey, Lineage lineage) {
+        DeletionVectorRecord entry = lineage.getDatabase().getHasDeletionVectors()
+                ? VersionedEntries.findEntry(view, ENTRIES, blockKey, lineage)
                 : null;
-        return vector == null ? DeletionVector.getDefaultInstance() : vector;
+        return entry == null ? DeletionVectorRecord.getDefaultInstance() : entry;
+    }
+
+    /** Returns the vector of a block, which the retained version of {@code lineage} must contain. */
+    static DeletionVector findVector(IndexView view, byte[] blockKey, Lineage lineage) {
+        return readVector(view, blockKey, findEntry(view, blockKey, lineage));
+    }
+
+    static DeletionVector readVector(IndexView view, byte[] blockKey, DeletionVectorRecord entry) {
+        if (entry.getBaseVersion() == 0) {
+            return CatalogRecords.toMessage(entry);
+        }
+        DeletionVectorRecord base =
+                requireNonNull(ENTRIES.get(view, VersionedEntries.encodeKey(blockKey, entry.getBaseVersion())));
+        return uniteRows(entry.getVersion(), CatalogRecords.toMessage(base), CatalogRecords.toMessage(entry));
+    }
+
+    /** Loads the pages of a block's vector. The version need not contain the block. */
+    static void prefetchVector(IndexView view, byte[] blockKey, Lineage lineage) {
+        long baseVersion = findEntry(view, blockKey, lineage).getBaseVersion();
+        if (baseVersion != 0) {
+            view.get(Family.DELETION_VECTORS, VersionedEntries.encodeKey(blockKey, baseVersion));
+        }
+    }
+
+    /**
+     * Records {@code vector}, which has the rows of {@code previous} and {@code added}. A new base is written once the rows since the last
+     * one exceed twice the square root of all, which minimizes the sum of both for upserts of two rows in each block.
+     */
+    static void putVector(
+            WriteBatch batch,
+            byte[] blockKey,
+            DeletionVectorRecord previous,
+            DeletionVector added,
+            DeletionVector vector) {
+        boolean hasBase = previous.getBaseVersion() != 0;
+        DeletionVector delta =
+                hasBase ? uniteRows(vector.getVersion(), CatalogRecords.toMessage(previous), added) : added;
+        DeletionVectorRecord entry =
+                previous.getVersion() == 0 || delta.getRowsCount() > 2 * Math.sqrt(vector.getRowsCount())
+                        ? CatalogRecords.toRecord(vector)
+                        : CatalogRecords.toRecord(delta).toBuilder()
+                                .setBaseVersion(hasBase ? previous.getBaseVersion() : previous.getVersion())
+                                .build();
+        ENTRIES.put(batch, VersionedEntries.encodeKey(blockKey, vector.getVersion()), entry);
+    }
+
+    /** Merges two ascending lists. A row that both have appears once. */
+    static DeletionVector uniteRows(long version, DeletionVector first, DeletionVector second) {
+        DeletionVector.Builder union = DeletionVector.newBuilder().setVersion(version);
+        int firstIndex = 0;
+        int secondIndex = 0;
+        while (firstIndex < first.getRowsCount() || secondIndex < second.getRowsCount()) {
+            long firstRow = firstIndex < first.getRowsCount() ? first.getRows(firstIndex) : Long.MAX_VALUE;
+            long secondRow = secondIndex < second.getRowsCount() ? second.getRows(secondIndex) : Long.MAX_VALUE;
+            union.addRows((int) Math.min(firstRow, secondRow));
+            firstIndex += firstRow <= secondRow ? 1 : 0;
+            secondIndex += secondRow <= firstRow ? 1 : 0;
+        }
+        return union.build();
     }
 
     /** Returns {@code block} with its vector, if it has one. */
@@ -63,7 +123,7 @@ public final class DeletionVectors {
             return false;
         }
         view.prefetch(blocks.stream()
-                .<Runnable>map(block -> () -> findVector(view, Keys.append(tableKey, block.getId()), lineage))
+                .<Runnable>map(block -> () -> prefetchVector(view, Keys.append(tableKey, block.getId()), lineage))
                 .toList());
         return true;
     }
@@ -89,7 +149,7 @@ public final class DeletionVectors {
         if (block == null) {
             return Optional.empty();
         }
-        List<Integer> rows = VECTORS.parseValue(value).getRowsList();
+        List<Integer> rows = CatalogRecords.toMessage(ENTRIES.parseValue(value)).getRowsList();
         int rowCount = BlockHeader.readRowCount(block.getBlock().getMetadata());
         return rows.stream().allMatch(row -> row >= 0 && row < rowCount)
                         && Ordering.natural().isStrictlyOrdered(rows)

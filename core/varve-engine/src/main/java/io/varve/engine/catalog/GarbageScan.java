@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.DeletionVectorRecord;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -246,7 +247,11 @@ final class GarbageScan {
                 && isInRetainedVersion(
                         version,
                         lineage -> containsBlock(lineage, blockKey, block)
-                                && findVector(blockKey, lineage).getVersion() == version);
+                                && usesEntry(DeletionVectors.findEntry(view, blockKey, lineage), version));
+    }
+
+    private static boolean usesEntry(DeletionVectorRecord entry, long version) {
+        return entry.getVersion() == version || entry.getBaseVersion() == version;
     }
 
     /**

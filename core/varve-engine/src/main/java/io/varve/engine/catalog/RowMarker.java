@@ -3,6 +3,7 @@ package io.varve.engine.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.format.DeletionVectorRecord;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
@@ -33,7 +34,7 @@ final class RowMarker {
     private final Lineage lineage;
 
     private final boolean isDryRun;
-    private int writtenRowCount;
+    private int vectorRowCount;
 
     /** In a dry run, the commit's staged blocks have no entries yet. */
     RowMarker(Decision decision, String name, Lineage lineage, boolean isDryRun) {
@@ -47,7 +48,7 @@ final class RowMarker {
     /** Refuses the removal at {@code index} of {@code change} unless the block has the vector that the change names. */
     static void checkRemoval(IndexView view, byte[] blockKey, Lineage lineage, TableChange change, int index) {
         long expected = change.getRemovedVectorVersionsCount() == 0 ? 0 : change.getRemovedVectorVersions(index);
-        long actual = DeletionVectors.findVector(view, blockKey, lineage).getVersion();
+        long actual = DeletionVectors.findEntry(view, blockKey, lineage).getVersion();
         if (actual != expected) {
             throw Databases.newConflict(
                     FailureCode.VERSION_CONFLICT,
@@ -76,11 +77,11 @@ final class RowMarker {
         for (RowMarks marks : change.getMarksList()) {
             long blockId = getBlockId(marks, delta);
             byte[] blockKey = Keys.append(tableKey, blockId);
-            DeletionVector previous = DeletionVector.getDefaultInstance();
+            DeletionVectorRecord previous = DeletionVectorRecord.getDefaultInstance();
             if (marks.hasBlockId()) {
                 LocatedBlock block = Blocks.getLiveBlock(view, change.getTable(), blockKey, firstBlockId, lineage);
                 checkRange(change, marks, block.getBlock().getMetadata());
-                previous = DeletionVectors.findVector(view, blockKey, lineage);
+                previous = DeletionVectors.findEntry(view, blockKey, lineage);
                 delta.addMarkedBlockIds(blockId).setMarkedRowCount(delta.getMarkedRowCount() + marks.getRowsCount());
             } else if (marks.getAddedBlockIndex() >= change.getStagedBlockCount()) {
                 int index = marks.getAddedBlockIndex() - change.getStagedBlockCount();
@@ -89,7 +90,7 @@ final class RowMarker {
                 LocatedBlock staged = requireNonNull(Blocks.findBlock(view, blockKey));
                 checkRange(change, marks, staged.getBlock().getMetadata());
             }
-            putVector(change, blockKey, mergeRows(change, marks, previous));
+            addRows(change, marks, blockKey, previous);
         }
     }
 
@@ -108,43 +109,36 @@ final class RowMarker {
         }
     }
 
-    private DeletionVector mergeRows(TableChange change, RowMarks marks, DeletionVector previous) {
-        DeletionVector.Builder merged = DeletionVector.newBuilder().setVersion(lineage.getVersion() + 1);
-        int previousIndex = 0;
-        for (int index = 0; index < marks.getRowsCount(); index++) {
-            int row = marks.getRows(index);
-            for (; previousIndex < previous.getRowsCount() && previous.getRows(previousIndex) <= row; previousIndex++) {
-                if (previous.getRows(previousIndex) == row) {
-                    throw newConflict("row %d of block %d of table '%s' is already marked"
-                            .formatted(row, marks.getBlockId(), change.getTable()));
-                }
-                merged.addRows(previous.getRows(previousIndex));
-            }
-            merged.addRows(row);
+    private void addRows(TableChange change, RowMarks marks, byte[] blockKey, DeletionVectorRecord previous) {
+        DeletionVector earlier = DeletionVectors.readVector(view, blockKey, previous);
+        DeletionVector added = DeletionVector.newBuilder()
+                .setVersion(lineage.getVersion() + 1)
+                .addAllRows(marks.getRowsList())
+                .build();
+        DeletionVector vector = DeletionVectors.uniteRows(added.getVersion(), earlier, added);
+        if (vector.getRowsCount() < earlier.getRowsCount() + added.getRowsCount()) {
+            throw newConflict("a row that the commit marks in block %d of table '%s' is already marked"
+                    .formatted(marks.getBlockId(), change.getTable()));
         }
-        for (; previousIndex < previous.getRowsCount(); previousIndex++) {
-            merged.addRows(previous.getRows(previousIndex));
-        }
-        return merged.build();
+        checkLimits(change, blockKey, vector);
+        DeletionVectors.putVector(decision.getBatch(), blockKey, previous, added, vector);
     }
 
     /** Exceeding a limit is a conflict, because the client's next attempt sees the larger vectors, and rewrites blocks instead. */
-    private void putVector(TableChange change, byte[] blockKey, DeletionVector vector) {
-        writtenRowCount += vector.getRowsCount();
+    private void checkLimits(TableChange change, byte[] blockKey, DeletionVector vector) {
+        vectorRowCount += vector.getRowsCount();
         if (vector.getRowsCount() > Limits.MAX_MARKED_ROWS_PER_BLOCK
-                || writtenRowCount > Limits.MAX_MARKED_ROWS_PER_COMMIT) {
+                || vectorRowCount > Limits.MAX_MARKED_ROWS_PER_COMMIT) {
             throw newConflict(
                     "block %d of table '%s' would have %d marked rows, and the commit's blocks at least %d; the limits are %d and %d"
                             .formatted(
                                     Blocks.decodeBlockId(blockKey),
                                     change.getTable(),
                                     vector.getRowsCount(),
-                                    writtenRowCount,
+                                    vectorRowCount,
                                     Limits.MAX_MARKED_ROWS_PER_BLOCK,
                                     Limits.MAX_MARKED_ROWS_PER_COMMIT));
         }
-        DeletionVectors.VECTORS.put(
-                decision.getBatch(), VersionedEntries.encodeKey(blockKey, vector.getVersion()), vector);
     }
 
     private FailureException newConflict(String detail) {

@@ -177,6 +177,29 @@ class DeletionVectorTest extends BackupTestBase {
     }
 
     @Test
+    void largeVectorIsStoredAsSmallChangesAndSurvivesExpiries() {
+        commitRequest(newAppend(1, 10_000));
+        Set<Integer> expected = new TreeSet<>();
+        long version = 0;
+        for (int index = 0; index < 400; index++) {
+            int row = index * 7919 % 10_000;
+            expected.add(row);
+            version = commitRequest(newMarks(1, row));
+            assertThat(listMarks(DATABASE, version)).isEqualTo(Map.of(1L, expected));
+        }
+        fixture.environment.runFor(ERASURE_DURATION);
+        // Whole vectors would take 80,000 bytes for their rows alone.
+        assertThat(listStoredVectorSizes().stream().mapToInt(Integer::intValue).sum())
+                .isLessThan(20_000);
+
+        expireEarlierVersions();
+        fixture.environment.runFor(ERASURE_DURATION);
+
+        assertThat(listMarks(DATABASE, version)).isEqualTo(Map.of(1L, expected));
+        assertThat(listStoredVectorSizes()).hasSize(2);
+    }
+
+    @Test
     void listingStaysWithinItsPageSize() {
         int blockCount = 100;
         commitRequest(newAppend(blockCount, 1 << 30));
@@ -250,7 +273,7 @@ class DeletionVectorTest extends BackupTestBase {
         node.connection.releaseRequests();
         fixture.environment.runFor(ERASURE_DURATION);
         assertThat(getErasure().hasPendingPosition()).isFalse();
-        assertThat(countStoredVectors()).isZero();
+        assertThat(listStoredVectorSizes()).isEmpty();
     }
 
     @Test
@@ -283,7 +306,7 @@ class DeletionVectorTest extends BackupTestBase {
         dropDatabase(DATABASE);
 
         assertThat(getErasure().hasPendingPosition()).isFalse();
-        assertThat(countStoredVectors()).isZero();
+        assertThat(listStoredVectorSizes()).isEmpty();
     }
 
     @Test
@@ -311,7 +334,7 @@ class DeletionVectorTest extends BackupTestBase {
         assertThat(checkStore().findings()).isEmpty();
         // Only a node's validation of the request refuses these rows.
         Request.Builder append = newAppend(1, ROW_COUNT);
-        getChange(append).addMarksBuilder().setAddedBlockIndex(0).addRows(2).addRows(2);
+        getChange(append).addMarksBuilder().setAddedBlockIndex(0).addRows(3).addRows(2);
         commitRequest(append);
 
         assertThat(checkStore().findings())
@@ -417,14 +440,14 @@ class DeletionVectorTest extends BackupTestBase {
         return fixture.environment.await(Fsck.checkStore(fixture.connectStore(), fixture.environment));
     }
 
-    private int countStoredVectors() {
+    private List<Integer> listStoredVectorSizes() {
         return fixture.environment.await(fixture.openIndex(fixture.readRoot()).read(view -> {
             Cursor cursor = view.scan(Family.DELETION_VECTORS, Keys.encode(""), Keys.getNamesEnd());
-            int count = 0;
+            List<Integer> sizes = new ArrayList<>();
             while (cursor.next()) {
-                count++;
+                sizes.add(cursor.getValue().size());
             }
-            return count;
+            return sizes;
         }));
     }
 

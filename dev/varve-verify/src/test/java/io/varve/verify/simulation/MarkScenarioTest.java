@@ -66,14 +66,16 @@ final class MarkScenarioTest extends ScenarioTestBase {
 
     @Test
     void marksSurviveTheExpiryOfTheirVersionAndBlockItsErasure() {
-        markRow(appendBlock(), 0);
+        BlockInfo block = appendBlock();
+        markRow(block, 0);
+        markRow(block, 1);
         await(newCommit(database, "later").commitAsync());
         await(database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
         Erasure erasure = await(database.getErasureAsync());
 
         runSeconds(ERASURE_SECONDS);
 
-        assertThat(listBlocks().get(0).getMarkedRowCount()).isEqualTo(1);
+        assertThat(listBlocks().get(0).getMarkedRowCount()).isEqualTo(2);
         assertThat(await(erasure.isCompleteAsync())).isFalse();
     }
 
