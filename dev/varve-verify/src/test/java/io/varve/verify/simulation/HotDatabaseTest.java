@@ -9,6 +9,7 @@ import io.varve.client.Database;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import io.varve.engine.fsck.Fsck;
+import io.varve.engine.shard.EngineOptions;
 import io.varve.server.NodeOptions;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** One database commits 2,000 blocks of 64 KiB a second, on default settings. */
+/** One database commits 2,000 blocks of 64 KiB a second. Its blocks exceed the inline limit, because the virtual link is unlimited. */
 @Tag("slow")
 class HotDatabaseTest {
     private static final String TABLE = "events";
@@ -35,7 +36,13 @@ class HotDatabaseTest {
 
     private final VirtualEnvironment environment = new VirtualEnvironment(1);
     private final SimulatedCluster cluster = new SimulatedCluster(
-            environment, NodeOptions.builder().shardCount(1).build(), new LatencyModel(LatencyProfile.S3), null);
+            environment,
+            NodeOptions.builder()
+                    .shardCount(1)
+                    .engineOptions(EngineOptions.DEFAULT.withInlineCommitBytes(32 << 10))
+                    .build(),
+            new LatencyModel(LatencyProfile.S3),
+            null);
 
     @Test
     void sharedUploadsSurviveConflictsACrashAndReclamation() {
