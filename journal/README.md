@@ -75,6 +75,7 @@ Each entry records one design decision: the problem, the options with their figu
 ## Speed
 
 - [CPU for each commit](commit-cpu.md)
+- [CPU time of a real-size commit](real-size-cpu.md)
 - [Few busy threads](threading.md)
 - [Batching requests on gRPC streams](rpc-batching.md)
 - [Compiler and collector options](jvm-options.md)

@@ -25,7 +25,8 @@ Prototypes on two nodes at 5,333 commits/s, in node µs for each commit:
 | No decompression | 528 | 529 | Kept, for trusted callers |
 | Verification by the worker's local node | not built | | It moves the cost and adds a hop to each commit |
 
-zstd's entropy decoding is the cost for JSON, so no cheaper verification can approach the CRC.
+In a loop over 64 blocks on a busy machine, the single call lowered the verification of 67 KB of binary content from 50 and 75 µs to 31 and 42, in two alternating runs.
+For 52 KB of JSON it went from 364 and 384 µs to 373 and 318. zstd's entropy decoding is the cost for JSON, so no cheaper verification can approach the CRC.
 
 ## Design
 

@@ -132,6 +132,11 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Larger commits upload their blocks before the log write. Default: 1048576.")
     private int inlineCommitBytes = EngineOptions.DEFAULT.inlineCommitBytes();
 
+    // A larger cache saves the store reads of keyed commits once the keys' filters outgrow it. The default is an eighth
+    // of the heap,
+    // because the caches and the memory pool together may take three quarters. Raise it when commits wait for index
+    // reads and the heap
+    // has room. The benchmark lowers it to imitate an old store (journal/real-size-benchmarks.md).
     @Option(
             names = "--index-cache-bytes",
             paramLabel = "BYTES",

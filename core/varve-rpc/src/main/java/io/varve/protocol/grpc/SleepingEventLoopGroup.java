@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Event loops that sleep until a scheduled task is due, which then runs up to a millisecond late. Netty rounds the selector's timeout
- * to the nearest millisecond, and so polls in a busy loop for the last half millisecond before each task (journal/threading.md).
+ * to the nearest millisecond, and so polls in a busy loop for the last half millisecond before each task (journal/real-size-cpu.md).
  */
 final class SleepingEventLoopGroup extends MultiThreadIoEventLoopGroup {
     private static final long ROUNDING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);

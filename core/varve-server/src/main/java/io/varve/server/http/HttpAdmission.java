@@ -16,7 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Decides from the headers alone whether a request may reach a handler, so no refused body is kept in memory. */
+/**
+ * Decides from the headers alone whether a request may reach a handler, so no refused body is kept in memory.
+ *
+ * <p>No web page may drive or read a node. The check of Host stops DNS rebinding, and that of Origin stops cross-origin requests. A form
+ * cannot send a POST with the JSON content type, and no preflight request is granted. A GET has no effect, and the headers of each reply
+ * forbid framing, embedding and content sniffing.
+ */
 final class HttpAdmission {
     record AdmittedRequest(HttpHandler handler, Map<String, List<String>> parameters, String accept, Grant grant) {}
 
