@@ -1,6 +1,5 @@
 package io.varve.storage;
 
-import io.varve.storage.internal.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

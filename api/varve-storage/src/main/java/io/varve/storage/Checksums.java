@@ -1,4 +1,4 @@
-package io.varve.storage.internal;
+package io.varve.storage;
 
 /**
  * Computes the CRC-32C of a concatenation from those of its parts, without reading them.
