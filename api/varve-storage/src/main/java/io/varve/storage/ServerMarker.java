@@ -45,6 +45,7 @@ final class ServerMarker {
     private final List<String> writtenKeys = new ArrayList<>();
     private final List<PendingRead> recentReads = new ArrayList<>();
     private final List<String> nextKeys = new ArrayList<>();
+    private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
     private long keyNumber;
 
     private boolean isHedgeScheduled;
@@ -135,12 +136,20 @@ final class ServerMarker {
         current = null;
     }
 
+    /** A rotation in progress can write its keys after the first deletion, so a second one follows it. */
     CompletableFuture<Void> deleteMarker() {
+        CompletableFuture<Void> write;
         synchronized (this) {
             stopRotation();
             isDeleted = true;
+            write = lastWrite;
         }
-        return deleteObsoleteKeys();
+        List<String> keys = findObsoleteKeys();
+        return write.isDone()
+                ? deleteKeys(keys)
+                : CompletableFuture.allOf(
+                        deleteKeys(keys),
+                        write.exceptionally(failure -> null).thenCompose(ignored -> deleteKeys(keys)));
     }
 
     /** An idle node rotates too, because an old copy lacks the writes of other nodes. */
@@ -150,7 +159,7 @@ final class ServerMarker {
                 (wasMissing ? checkMarker(server) : CompletableFuture.allOf())
                         .thenCompose(ignored -> writeNextMarker())
                         .whenComplete((ignored, failure) -> finishRotation(failure))
-                        .thenCompose(ignored -> deleteObsoleteKeys());
+                        .thenCompose(ignored -> deleteKeys(findObsoleteKeys()));
             }
         });
     }
@@ -164,9 +173,24 @@ final class ServerMarker {
         scheduleRotation(wasMissing);
     }
 
-    /** The previous marker proves that the new one is on the same server. */
     private CompletableFuture<Void> writeNextMarker() {
-        List<String> keys = selectNextKeys();
+        CompletableFuture<List<String>> keys = new CompletableFuture<>();
+        CompletableFuture<Void> write = keys.thenCompose(this::writeCopies);
+        List<String> selectedKeys;
+        synchronized (this) {
+            if (isClosed) {
+                return CompletableFuture.failedFuture(new StorageException("The store is closed", null));
+            }
+            selectedKeys = selectNextKeys();
+            lastWrite = write;
+        }
+        // The adapter must not be called under the lock.
+        keys.complete(selectedKeys);
+        return write;
+    }
+
+    /** The previous marker proves that the new one is on the same server. */
+    private CompletableFuture<Void> writeCopies(List<String> keys) {
         return runOnOneConnection(connection -> writeCopy(connection, keys.get(0))
                         .thenCompose(spare ->
                                 writeCopy(connection, keys.get(1)).thenApply(preferred -> new Copies(preferred, spare)))
@@ -204,8 +228,7 @@ final class ServerMarker {
         current = isClosed ? null : copies;
     }
 
-    private CompletableFuture<Void> deleteObsoleteKeys() {
-        List<String> keys = findObsoleteKeys();
+    private CompletableFuture<Void> deleteKeys(List<String> keys) {
         return keys.isEmpty()
                 ? CompletableFuture.allOf()
                 : server.delete(keys).thenAccept(result -> {

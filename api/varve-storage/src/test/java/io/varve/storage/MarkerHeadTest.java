@@ -36,6 +36,25 @@ class MarkerHeadTest {
     }
 
     @Test
+    void deletionIncludesACopyWhoseWriteWasInFlight() {
+        CompletableFuture<Void> arrival = new CompletableFuture<>();
+        ObjectStore slowServer = new ForwardingObjectStore(server) {
+            @Override
+            public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+                return arrival.thenCompose(ignored -> super.putIfAbsent(key, bytes));
+            }
+        };
+        ServerMarker slowMarker = new ServerMarker(slowServer, key -> true, () -> ByteBuffer.allocate(1));
+        slowMarker.createIfAbsent();
+
+        CompletableFuture<Void> deletion = slowMarker.deleteMarker();
+        arrival.complete(null);
+
+        assertThat(deletion).isCompleted();
+        assertThat(server.list("", null).join().entries()).isEmpty();
+    }
+
+    @Test
     void writeIsConfirmedWithoutGet() {
         createMarker();
 

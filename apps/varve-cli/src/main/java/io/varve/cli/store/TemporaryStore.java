@@ -5,6 +5,7 @@ import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectSummary;
 import io.varve.storage.PartitionedObjectStore;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
@@ -89,6 +90,12 @@ final class TemporaryStore implements ObjectStore {
             result.ifPresent(object -> readBytes.add(object.bytes().remaining()));
             return result;
         });
+    }
+
+    @Override
+    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
+        readCount.increment();
+        return store.head(key);
     }
 
     @Override
