@@ -30,7 +30,7 @@ The change was not timed by itself.
 | Replies and the selector | 28 | |
 | Copies to direct memory | 16 | 0. Segments and packs have since moved to direct memory |
 | Signing | 13 | About 4, with [our own signer](s3-client.md#our-own-signer), which stays rejected |
-| CRC-32C, once for each object | 10 | 0, by combining the blocks' checksums |
+| CRC-32C, once for each object | 10 | 0. The blocks' checksums have since been combined |
 | Building and encoding requests | 14 | |
 
 A request costs about 100 µs apart from its bytes, so [fewer requests](real-size-latency.md) gain more than cheaper ones.

@@ -145,3 +145,22 @@ and the simulator. Encoding takes 0.1 ms, and the order of slots costs almost no
 At 40,000 commits/s, ZGC gave a p99 of 28.5 ms on 10.8 node cores, and G1 in an earlier run 34.0 ms on 10.3. So collection pauses seem to be about 5 ms of the p99.
 G1 stays, because ZGC [does not sustain `peak`](jvm-options.md#collector). Even without pauses the quorum alone has a p99 of 20 ms, so the target needs a commit
 with one store request in place of two.
+
+### Why the p99 is twice the roofline
+
+A later build ran `fleet --log-zones 3` on an idle 32-core machine with collection logs and timers, and with a thread of its own for the stream's writer. Each row is one run of 15 s.
+The times are those of a segment's first commit inside a node, for the nodes that the host did not stall.
+
+| Nodes' collector | Young pauses | p50 ms | p90 ms | p99 ms | The workers' p99, all nodes |
+|---|---|---|---|---|---|
+| G1, the default | 15.5 ms, every 1.7 s | 17.5 | 20.2 | 29 to 31 | 36 |
+| G1 with a young generation of 55% and 8 threads | 22 ms, every 3.3 s | 17.5 | 20.3 | 31 | 58 |
+| ZGC on JDK 25 | None | 17.6 | 19.7 | 26 | 91 |
+
+The wait for the cut has a median of 2.7 ms and the quorum one of 14.8, where the profile allows about 12. The order of slots adds 0.1 ms. So the p90 is near the roofline, and the p99 is made of stalls:
+
+- **Young collections stop a node for 0.9% of the time,** and delay about 2% of its commits. A pause mostly copies what the log retains until the next checkpoint: 1.8 KB a commit, and each byte twice,
+  because the tenuring threshold is 1. That is why a larger young generation only makes the pauses longer.
+- **Stalls of the host and the simulators** do the rest. In each run, one or two nodes had a p99 of 59 to 97 ms, also without collection pauses, and the simulators' overhead had a p99 of 4 to 12 ms.
+
+Even without pauses a node needs 26 ms, so the target of 22 ms is out of reach while a commit needs two requests in turn (S8). The writer's own thread was not kept, because its control run timed out.
