@@ -32,6 +32,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Why leaders are fenced by seals](seals.md)
 - [Listing only the tail of a stream](tail-listing.md)
 - [Claiming a shard before its epoch has ended](early-claim.md)
+- [Where a failover's time goes at full load](failover-at-full-load.md)
 - [One log stream for each node](log-streams.md)
 - [Serial, pipelined and hedged log writes](write-policy.md)
 - [Confirming a write by reading it](read-backs.md)

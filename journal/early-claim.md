@@ -36,7 +36,7 @@ Two candidates and a reader are checked only without zones and restores. Its fir
 A claim cannot be withdrawn. If the claimant fails before its start, its stream must be sealed, as if it had failed just after the start. So only a current standby claims early, and only after it has
 the memory and has read the shard's clock. If its attempt times out, the next one starts the claimed epoch without a seal. Each early claim also costs one more swap of the root and of the record.
 
-The target of a handover claims while the leader still serves, so a move takes about 150 ms longer in all. A checkpoint that fails in that time does not end the epoch at once.
+The target of a handover claims while the leader still serves, which takes about 120 ms. A checkpoint that fails in that time does not end the epoch at once.
 Otherwise a few of every hundred shards would lose their orderly release.
 
 ## What went wrong

@@ -88,9 +88,12 @@ public final class Takeover {
                 .whenComplete((isRecorded, error) -> replica.takeoverCount--);
     }
 
-    /** S16: a standby has not read the root, and its swap would succeed on an old copy of the one that it knows. */
+    /**
+     * S16: a standby has not read the root, and its swap would succeed on an old copy of the one that it knows. The slowest of a hundred
+     * such reads decides a failover's stall, hence the copies.
+     */
     private CompletableFuture<Void> checkRoot() {
-        return RevisionRecord.readRecord(log, Priority.FOREGROUND).thenCompose(record -> {
+        return RevisionRecord.readRecord(log, Priority.CRITICAL_SPARSE).thenCompose(record -> {
             revisionRecord = record;
             return !record.isAbsent() && record.isAncestorOf(tail.getRoot())
                     ? CompletableFuture.completedFuture(null)

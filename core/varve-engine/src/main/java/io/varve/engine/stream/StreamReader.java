@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * {@link StreamView}. Confined to the event loop of its store client.
  */
 public final class StreamReader {
+    /** A seal takes about half as long. Reads must not depend on it, because the store may refuse writes (P5). */
+    private static final long SEAL_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     /** A running node ends a stream with a failed zone well within this time. */
     private static final long UNDECIDED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(18);
 
@@ -34,6 +37,9 @@ public final class StreamReader {
     private final boolean isReadOnly;
     private final SharedBarrier tailBarrier;
     private @Nullable CompletableFuture<Long> sealing;
+
+    /** A walk waits for this, because the end that a seal publishes answers it without a request (I4). */
+    private CompletableFuture<?> sealWait = CompletableFuture.allOf();
 
     /** Since when every walk has found an undecided slot. Later callers do not wait for it again. */
     private @Nullable Long undecidedSinceNanos;
@@ -65,6 +71,7 @@ public final class StreamReader {
         addKnownSlot(knownSlot, isRecent);
         if (sealing == null || sealing.isCompletedExceptionally()) {
             sealing = SealAttempt.sealStream(view, isRecent);
+            sealWait = CompletableFuture.anyOf(sealing.exceptionally(error -> 0L), view.startDelay(SEAL_WAIT_NANOS));
         }
         return sealing.thenApply(endSlot -> {
             if (endSlot < view.getDurableSlot()) {
@@ -130,7 +137,7 @@ public final class StreamReader {
     }
 
     private CompletableFuture<Void> walkToDecidedTail() {
-        return walker.walkToTail()
+        return sealWait.thenCompose(ignored -> view.hasEnded() ? CompletableFuture.allOf() : walker.walkToTail())
                 .exceptionallyCompose(this::resolveUndecidedSlot)
                 .thenRun(() -> undecidedSinceNanos = null);
     }

@@ -74,7 +74,6 @@ final class TailWalker {
         final StoreClient listingStore = view.store.newChild(view.store.getEventLoop());
         final long startSlot = view.getDurableSlot();
         CompletableFuture<TailListing> listing = new CompletableFuture<>();
-        CompletableFuture<Boolean> isGapFilled = new CompletableFuture<>();
         long gapSlot;
         long singleCopySlot = -1;
 
@@ -90,10 +89,7 @@ final class TailWalker {
                 case PROBING_LISTED -> probeListedSlots().thenApply(this::recordGap);
                 case PROBING -> probeNearbySlots().thenApply(this::recordGap);
                 case VALIDATING -> view.refreshRecord().thenApply(read -> validateGap());
-                case AWAITING_EVIDENCE ->
-                    isGapFilled.thenCompose(isFilled -> isFilled
-                            ? CompletableFuture.completedFuture(State.DONE)
-                            : listing.thenApply(this::judgeGap));
+                case AWAITING_EVIDENCE -> awaitEvidence();
                 case RECHECKING_GAP ->
                     view.hasSegment(gapSlot).thenApply(isFilled -> isFilled ? State.DONE : State.PROBING);
                 case AWAITING_SECOND_COPY -> view.hasSegment(gapSlot).thenCompose(this::awaitSecondCopy);
@@ -132,16 +128,19 @@ final class TailWalker {
 
         private State recordGap(long slot) {
             gapSlot = slot;
-            CompletableFuture<Boolean> isFilled = listing.thenApply(ignored -> false);
-            isGapFilled = isFilled;
-            if (!isFilled.isDone()) {
-                view.hasSegment(slot).thenAccept(hasSegment -> {
-                    if (hasSegment) {
-                        isFilled.complete(true);
+            return State.VALIDATING;
+        }
+
+        private CompletableFuture<State> awaitEvidence() {
+            CompletableFuture<State> next = listing.thenApply(this::judgeGap);
+            if (!next.isDone()) {
+                view.hasSegment(gapSlot).thenAccept(isFilled -> {
+                    if (isFilled) {
+                        next.complete(State.DONE);
                     }
                 });
             }
-            return State.VALIDATING;
+            return next;
         }
 
         private State validateGap() {

@@ -17,15 +17,22 @@ import java.util.concurrent.ConcurrentHashMap;
 final class StandbyFeed {
     /** Lets a new leader first answer the requests that waited for it. */
     private static final long TAIL_DELAY_MILLIS = 100;
+
+    /** The failure that causes takeovers also changes many standbys. A node that is short of CPU time finishes the takeovers first. */
+    private static final long MAX_TAIL_DELAY_MILLIS = 2000;
+
     /** Leaves the channel's capacity to the current updates of all shards. */
     private static final int TAIL_BATCH_BYTES = 256 << 10;
+
+    /** The log since the checkpoint is sent when {@code start} completes. */
+    private record Tail(CompletableFuture<Void> start, CompletableFuture<Void> end) {}
 
     private final ControlLoop loop;
     private final StandbyChannel channel;
     private final int shardIndex;
     private volatile List<NodeDescriptor> standbys = List.of();
 
-    private final Map<String, CompletableFuture<Void>> tails = new HashMap<>();
+    private final Map<String, Tail> tails = new HashMap<>();
 
     // Written on the shard's event loop.
     private final Map<String, CompletableFuture<Void>> lastUpdates = new ConcurrentHashMap<>();
@@ -40,12 +47,14 @@ final class StandbyFeed {
     void setStandbys(List<NodeDescriptor> newStandbys, Shard shard) {
         for (NodeDescriptor standby : newStandbys) {
             if (!standbys.contains(standby)) {
-                CompletableFuture<Void> delay = new CompletableFuture<>();
-                loop.schedule(TAIL_DELAY_MILLIS, () -> delay.complete(null));
+                CompletableFuture<Void> start = new CompletableFuture<>();
+                scheduleTail(start, loop.getUptimeMillis() + MAX_TAIL_DELAY_MILLIS);
                 tails.put(
                         standby.getId(),
-                        delay.thenCompose(ignored -> shard.encodeLogTail())
-                                .thenCompose(tail -> sendTail(standby, tail)));
+                        new Tail(
+                                start,
+                                start.thenCompose(ignored -> shard.encodeLogTail())
+                                        .thenCompose(tail -> sendTail(standby, tail))));
             }
         }
         standbys.stream().filter(old -> !newStandbys.contains(old)).forEach(old -> {
@@ -62,14 +71,29 @@ final class StandbyFeed {
         }
     }
 
-    /** Waits until the log since the checkpoint has been sent to {@code standby}. */
+    /** Sends the log since the checkpoint to {@code standby} without further delay, and waits until it has been sent. */
     CompletableFuture<Void> awaitTail(NodeDescriptor standby) {
-        return tails.getOrDefault(standby.getId(), CompletableFuture.completedFuture(null));
+        Tail tail = tails.get(standby.getId());
+        if (tail == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        tail.start().complete(null);
+        return tail.end();
     }
 
     /** Waits until {@code standby}, which receives updates in order, has answered the last one. Thread-safe. */
     CompletableFuture<Void> awaitLastUpdate(NodeDescriptor standby) {
         return lastUpdates.getOrDefault(standby.getId(), CompletableFuture.completedFuture(null));
+    }
+
+    private void scheduleTail(CompletableFuture<Void> start, long deadlineMillis) {
+        loop.schedule(TAIL_DELAY_MILLIS, () -> {
+            if (loop.getThreadPressure().getLevel() > 0 && loop.getUptimeMillis() < deadlineMillis) {
+                scheduleTail(start, deadlineMillis);
+            } else {
+                start.complete(null);
+            }
+        });
     }
 
     private CompletableFuture<Void> sendTail(NodeDescriptor standby, Iterator<ByteString> tail) {

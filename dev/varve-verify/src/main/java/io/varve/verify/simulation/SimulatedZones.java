@@ -38,6 +38,7 @@ final class SimulatedZones {
     private final StreamInvariants invariants;
     private int fragileIndex;
     private boolean hasLostData;
+    private boolean requiresRegularZones;
     private boolean isDestroyed;
 
     SimulatedZones(
@@ -77,8 +78,16 @@ final class SimulatedZones {
         return stores;
     }
 
+    /** Gives each node that starts later the three regular zones. */
+    void requireRegularZones() {
+        requiresRegularZones = true;
+    }
+
     /** Returns the log stores of a starting node. Some nodes have none or the spare, as during a rolling restart. */
     List<String> drawLogStores() {
+        if (requiresRegularZones) {
+            return URIS.subList(0, StreamZones.ZONE_COUNT);
+        }
         List<String> uris = new ArrayList<>(URIS);
         uris.remove(sampler.drawBoolean(isDestroyed ? 0.5 : 0.1) ? fragileIndex : StreamZones.ZONE_COUNT);
         return sampler.drawBoolean(0.1) ? List.of() : uris;

@@ -275,7 +275,8 @@ final class StreamInvariants {
                                 + ", which no root named (S2)");
             }
             LogExtent predecessor = predecessorsByEpoch.remove(new ShardEpoch(section.getShard(), section.getEpoch()));
-            if (predecessor != null) {
+            // A paused claimant can start after a later epoch, and then writes only beyond its stream's end.
+            if (predecessor != null && getLastSection(section.getShard()).getEpoch() <= section.getEpoch()) {
                 checkEnded("'" + footer.key() + "'", section.getShard(), predecessor);
             }
             if (Redaction.isRedacted(section)

@@ -19,7 +19,7 @@ class CleanStopTest extends ScenarioTestBase {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void stoppedClusterNeedsNoZone(int secondsBetweenStops) {
-        SimulatedZones zones = cluster.addZones(() -> LatencyProfile.EXPRESS);
+        SimulatedZones zones = addZones();
         restartCluster();
         await(newCommit(database, "a").commitAsync());
         assertThat(zones.getStores()
@@ -45,7 +45,7 @@ class CleanStopTest extends ScenarioTestBase {
 
     @Test
     void lastNodeReportsThatItsCheckpointDidNotFinish() {
-        cluster.addZones(() -> LatencyProfile.EXPRESS);
+        addZones();
         restartCluster();
         storeFaults.addRule(
                 FaultKind.HANG,
@@ -58,7 +58,7 @@ class CleanStopTest extends ScenarioTestBase {
 
     @Test
     void lastNodeReportsThatItsReleaseDidNotFinish() {
-        SimulatedZones zones = cluster.addZones(() -> LatencyProfile.EXPRESS);
+        SimulatedZones zones = addZones();
         restartCluster();
         await(newCommit(database, "a").commitAsync());
         zones.getStores()
@@ -73,7 +73,7 @@ class CleanStopTest extends ScenarioTestBase {
 
     @Test
     void nodeThatStopsBeforeItsTakeoversReportsTheLogOfItsPredecessor() {
-        cluster.addZones(() -> LatencyProfile.EXPRESS);
+        addZones();
         restartCluster();
         await(newCommit(database, "a").commitAsync());
         cluster.getNodes().forEach(SimulatedProcess::kill);
@@ -89,7 +89,7 @@ class CleanStopTest extends ScenarioTestBase {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void stopBeforeTakeoverReportsTheLogOfAKilledNode(int index) {
-        SimulatedZones zones = cluster.addZones(() -> LatencyProfile.EXPRESS);
+        SimulatedZones zones = addZones();
         restartCluster();
         await(newCommit(database, "a").commitAsync());
         SimulatedProcess survivor = cluster.getNodes().get(index);
@@ -109,7 +109,7 @@ class CleanStopTest extends ScenarioTestBase {
 
     @Test
     void nodeWithRunningPeersNeedsNoZones() {
-        cluster.addZones(() -> LatencyProfile.EXPRESS);
+        addZones();
         restartCluster();
         await(newCommit(database, "a").commitAsync());
         SimulatedProcess process = cluster.getNodes().get(0);
@@ -120,6 +120,13 @@ class CleanStopTest extends ScenarioTestBase {
 
         assertThat(process.isAlive()).isFalse();
         assertThat(node.needsZones()).isFalse();
+    }
+
+    /** By default, a tenth of the nodes would have no zonal log. */
+    private SimulatedZones addZones() {
+        SimulatedZones zones = cluster.addZones(() -> LatencyProfile.EXPRESS);
+        zones.requireRegularZones();
+        return zones;
     }
 
     private void assertStopReportsNeedForZones() {
