@@ -204,8 +204,11 @@ final class NodeReports {
             boolean isStarved = isOverloaded && hasSlowHost() && report.getSlowed();
             // A node that has nearly stopped gets few store replies, so its mean wait can stay below that of an
             // outlier.
-            boolean isStalled =
-                    isOverloaded && !isGradualOnset && report.getSlowed() && medianWaitNanos < ThreadPressure.LOW_NANOS;
+            boolean isStalled = isOverloaded
+                    && getWaitNanos() >= ThreadPressure.HIGH_NANOS
+                    && !isGradualOnset
+                    && report.getSlowed()
+                    && medianWaitNanos < ThreadPressure.LOW_NANOS;
             boolean isDegraded =
                     isStarved || isStalled || (isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed()));
             degradedMillis = isDegraded ? degradedMillis + (isStarved ? STARVATION_WEIGHT : 1) * elapsedMillis : 0;

@@ -70,6 +70,18 @@ class NodeReportsTest {
         assertThat(measureDegradedMillis(10, false, 1050)).isGreaterThanOrEqualTo(Evictor.MIN_OUTLIER_MILLIS);
     }
 
+    /** Its rate falls when the load ends, while its link still carries the last packs. */
+    @Test
+    void slowedNodeWithFullLinkIsNotDegraded() {
+        outlierReport = CALM_REPORT.toBuilder()
+                .setLinkSaturated(true)
+                .setWrittenBytesPerSecond(10_000_000)
+                .setSlowed(true)
+                .build();
+
+        assertThat(measureDegradedMillis(2000)).isZero();
+    }
+
     /** Returns the maximum within the next {@code durationMillis}, in which the outlier sends the given report. */
     private long measureDegradedMillis(int waitMillis, boolean isSlowed, int durationMillis) {
         outlierReport = CALM_REPORT.toBuilder()
@@ -77,6 +89,10 @@ class NodeReportsTest {
                 .setThreadWaitUs(1000 * waitMillis)
                 .setSlowed(isSlowed)
                 .build();
+        return measureDegradedMillis(durationMillis);
+    }
+
+    private long measureDegradedMillis(int durationMillis) {
         long maxMillis = 0;
         for (int tick = 0; tick < durationMillis / TICK_MILLIS; tick++) {
             reports.updateReports(placement, true);
