@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.varve.localcluster.SimulatedStore;
+import io.varve.simulator.Counters;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.LatencyProfile;
 import io.varve.simulator.Operation;
@@ -63,20 +64,15 @@ class StoreCheckCommandTest {
             JsonNode result = CommandResult.runCommand(CHECK, uri, "--duration=2s", "--rate=100")
                     .parseJson(0);
 
-            assertThat(simulator.getControl().getCounters().requests().stream()
-                            .noneMatch(row -> row.operation() == Operation.HEAD
-                                    && row.keyClass() != KeyClass.LOG
-                                    && row.requestCount() > 0))
-                    .isEqualTo(isManaged);
-            // A busy host makes the store slow enough for read-backs. The measured window is two thirds of the
-            // duration.
-            double readBacksPerSecond = !isManaged
-                    ? 0
-                    : simulator.getControl().getCounters().requests().stream()
-                            .filter(row -> row.operation() == Operation.HEAD && row.keyClass() == KeyClass.LOG)
-                            .mapToDouble(row -> row.requestCount() / (2.0 * 2 / 3))
-                            .sum();
-            assertThat(result.get("store_reads_per_second").doubleValue() - readBacksPerSecond
+            // Read-backs use HEAD for the log, and the conformance kit sends one. All others check a marker.
+            long markerCheckCount = simulator.getControl().getCounters().requests().stream()
+                            .filter(row -> row.operation() == Operation.HEAD && row.keyClass() != KeyClass.LOG)
+                            .mapToLong(Counters.Row::requestCount)
+                            .sum()
+                    - 1;
+            assertThat(markerCheckCount).isNotNegative();
+            assertThat(markerCheckCount == 0).isEqualTo(isManaged);
+            assertThat(result.get("store_reads_per_second").doubleValue()
                             < result.get("store_writes_per_second").doubleValue() * 0.8)
                     .as(result.toString())
                     .isEqualTo(isManaged);
