@@ -69,4 +69,8 @@ Blocks of 2 MB over TLS took 110 µs of the server's threads for each 64 KiB, so
 ## What is left
 
 Only batching can amortize the wake-ups. Polling the sockets once a millisecond would save an estimated 80 µs, and [cost 2 ms](threading.md#options) of a latency that has no such margin, so it was not built.
+
+A network thread could also run a shard's loop itself while the pool sleeps, for at most 0.3 ms. By estimate that saves half a context switch and 40 µs, at no latency. A prototype passed its unit tests,
+but its one run was on an overloaded machine and shows nothing. It was not adopted, because it puts decisions in front of probes, and had no fault tests.
+
 Draining the sockets just before each segment is cut would cost commits no latency, but reads and the first call of a keyed commit share those connections.

@@ -38,6 +38,11 @@ For 52 KB of JSON it went from 364 and 384 µs to 373 and 318. zstd's entropy de
 - **A failed sample suspends the trust for an hour,** from the last invalid block. Hundreds of hosts share a token, so a permanent suspension would double a node's CPU time until its restart.
 - **Each node that receives a frame checks the CRC,** a leader too, while the bytes are still in its cache. The decision then uses that value, so the stored checksum comes from the worker and covers the whole path.
 
+## Result
+
+One node at 2,000 commits/s of 64 KiB, on five vCPUs of a busy machine, took 417 µs for each commit of JSON and 434 for the default content, without its compilers' time.
+Each figure is the last 10 s of one run. So the content no longer matters to a node. [The rest of its time](real-size-cpu.md) is a fixed cost.
+
 ## What is weaker
 
 A defect in a trusted worker can commit a block whose frame does not match its hash. Readers verify the hash, so they fail and never get other content, and `fsck` reports the block.
