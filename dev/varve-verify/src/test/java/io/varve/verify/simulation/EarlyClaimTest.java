@@ -3,9 +3,12 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.shard.Leadership;
 import io.varve.engine.shard.Shard;
+import io.varve.storage.ByteRange;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -120,6 +123,20 @@ final class EarlyClaimTest extends StreamTestBase {
 
         assertThat(environment.await(successor.takeOver(1)).epoch()).isEqualTo(2);
         assertThat(second.commitBlock(0)).isEqualTo(17);
+    }
+
+    /** The successor writes index files before its first swap, so the root can still name the old leader. */
+    @Test
+    void oldLeaderKeepsIndexFilesOfClaimedEpoch() {
+        claimShard();
+        first.holdCheckpoints();
+        String key = ShardLayout.getShardPrefix(0)
+                + ShardLayout.getIndexDirectory(readRoot().getLatestEpoch()) + "1";
+        objects.putIfAbsent(key, ByteBuffer.allocate(1)).join();
+
+        runSeconds(60);
+
+        assertThat(objects.get(key, ByteRange.all()).join()).isPresent();
     }
 
     @Test
