@@ -72,6 +72,7 @@ final class TableRewriter {
     private int maxMergedBlockCount = Table.MAX_MERGED_BLOCKS;
     private long maxMergedBytes = Long.MAX_VALUE;
     private boolean hasRemainingBlocks;
+    private boolean hasReadBlocks;
 
     TableRewriter(Database database, PendingBlocks blocks) {
         this.database = database;
@@ -95,6 +96,11 @@ final class TableRewriter {
                 .flatMap(plan -> plan.groups().stream())
                 .anyMatch(group ->
                         !group.orderColumns().isEmpty() && group.countBytes() >= BlockBuilder.TARGET_BYTES / 2);
+    }
+
+    /** Returns whether the last attempt read any block in order to copy it. */
+    boolean hasReadBlocks() {
+        return hasReadBlocks;
     }
 
     /** Returns whether a compaction rewrote a block with marked rows. */
@@ -139,6 +145,7 @@ final class TableRewriter {
 
     /** Applies {@code edits} to their bases. With {@code keepsNewRows}, only rows of the first call's bases are deleted. */
     void rewriteTables(Collection<TableEdit> edits, boolean keepsNewRows) {
+        hasReadBlocks = false;
         progressByEdit
                 .entrySet()
                 .removeIf(entry -> !Arrays.equals(
@@ -363,6 +370,7 @@ final class TableRewriter {
         List<BlockInfo> sources = segment.groups.stream()
                 .flatMap(group -> group.blocks().stream())
                 .toList();
+        hasReadBlocks |= !sources.isEmpty();
         // The fetched blocks, and about as many bytes of staged copies.
         long storedBytes =
                 2 * sources.stream().mapToLong(BlockInfo::getStoredSize).sum();

@@ -300,6 +300,11 @@ public final class TableTransaction implements AutoCloseable {
                 }
             }
             snapshot = null;
+            if (!rewriter.hasReadBlocks() && edits.values().stream().noneMatch(TableEdit::writesRows)) {
+                // It only inherited marks, and races with upserts that do not notice it. A delay would not improve its
+                // next chance.
+                continue;
+            }
             // Of the writers that start an attempt on one block together, only one can succeed.
             long maxDelayNanos =
                     Math.min(MAX_BACKOFF_NANOS, (System.nanoTime() - startNanos) * Math.min(attempt - 1, 8));
