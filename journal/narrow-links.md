@@ -67,4 +67,30 @@ whether the node has more than its share of the weight. Both use the same pure `
 | The other four scenarios of `StabilityTest`, and a saturated cluster | Pass | Pass |
 
 The delay shows that a node is slow, but not whether its peers would be just as slow with its load. The weight does not show that either, because the nodes' speeds differ.
-The first version also gave spares no shard at all: the planner's own saturated link delayed each poll, so no node looked calm.
+Neither ran through `bench disturbance`. The first version also gave spares no shard at all: the planner's own saturated link delayed each poll, so no node looked calm.
+
+## Spares on real processes
+
+These runs had `tc tbf` links of 100 Mbit/s and 60% of their capacity as load. All processes shared four cores of a machine with a load average above 120, so they show no latency of the design.
+**The case with 16 nodes has not run.** Each row is one run, and neither meets its limit of 1 s for the p99.
+
+| Nodes, of which lead at first | Failed or uncertain | p50 | p99 | Slowest commit of the ramp |
+|---|---|---|---|---|
+| 8 and 4 | 0 | 567 ms | 19.3 s | At least 37 s |
+| 6 and 3 | 0 | 137 ms | 2.3 s | At least 10 s |
+
+The first run also evicted two healthy nodes when its load ended: the sign of a nearly stopped process matched a node whose rate fell while its link was still full. That sign now needs a high thread wait.
+
+## A node without the store
+
+A spare that had lost the store delayed each large commit by over 2 s, until the client re-sent it elsewhere. The client now prefers other nodes for 10 s, and the node refuses uploads once its writes have failed for 8 s.
+In one run with blocks of 2 MiB, the first commit took 3.1 s and the next thirteen at most 245 ms.
+
+## Left
+
+- **A backlog drains slowly.** New calls get seven eighths of a client's window, and the window follows the latency. In the first run above, old commits waited 37 s while the median was below 1 s.
+  The next step is to give the backlog half of the window once its oldest call has waited a few seconds.
+- **A stall of the host looks like a saturation,** if the thread wait stays low. Four nodes measured 3 to 5 MB/s within 300 ms, on links of 12.5. That error adds leaders until faster writes refute it.
+- The growth of the assumed rate over an hour is tested only as a function, and on no running cluster.
+- With a zonal log, the meter sees only the packs, so it underestimates the link.
+- `ControlCostTest` still misses two limits, and a leader with four busy loops still sheds reads.
