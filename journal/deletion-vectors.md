@@ -15,9 +15,45 @@ id and the version that last added to it. A listing returns the vector with the 
 |---|---|
 | Equality deletes: store the replaced keys, and join them at each read | Every scan pays for the join, and `count(*)` can no longer come from metadata |
 | Vectors as blocks of their own | A read needs a second store request for each block, and the leader cannot see that two sets of marks are disjoint |
-| Store only each version's new marks | A listing would read up to 2,000 entries for each block instead of one |
+| Store only each version's new marks | A listing would read up to 2,000 entries for each block instead of two |
+| Store the whole vector in each entry | It was built first, and wrote 1.87 MB for each upsert of a long run. See below |
 | The vector inside the block's entry | Each mark would rewrite up to 16 KiB of metadata, and restores and old versions would still need the history |
 | A compressed bitmap, such as Roaring | A vector has at most 4,096 rows. As gaps they take about one byte each, and a list of integers needs no library in Python or in JSON |
+
+An entry holds either a whole vector or the rows since one, its base. The first estimate, of about 1 MB with whole vectors, forgot that each entry is written to the log, to an index file
+and again by merges: about 4.4 times in all. No threshold for rewriting blocks could bring that below 1.7 MB. The commit "Store a deletion vector as the rows since its base" replaced that design.
+
+## Rewrites beside upserts
+
+A rewrite that loses to an upsert keeps its copies. It maps the new marks to their positions there, through the permutation if it sorted, and commits the copies with those marks. A compaction also keeps
+its plan, because copying the winner's new block would give the next upsert time to win too.
+
+It must still commit between two upserts that mark its blocks. Beside 13 upserts a second, the first benchmark's compaction did not commit until the load ended, after 14 s: it waited up to 2 s between attempts, a delay meant
+for rewrites that compete with each other. An attempt that only inherited marks now repeats at once. At far higher rates it can still fail after its 100 attempts. Mapping the marks at the leader would end that, and is not built.
+
+An upsert with an order column keeps its rows in memory, and writes them only after the lookup. Staging them first and marking the outdated ones would need no memory, but a repeated file is outdated as a whole, which exceeds any limit on marks.
+
+## Measurements
+
+`varve bench upserts --nodes 3 --shards 4`, on 32 idle cores with the simulated S3. Each cell has three alternating runs, and is the median time of 1,000 random keys from a running process.
+
+| Table | Release 0.4.0 | With marks | Beside eight upserters, appends and compaction |
+|---|---|---|---|
+| 20 million orders, 218 MB | 2,485, 2,691, 2,699 ms; 203 to 206 MB written | 294, 300, 325 ms | 617, 603, 658 ms; p99 1,535 to 1,635 ms; slowest 3,064 ms |
+| 2 million wide rows with random text keys, 273 MB | 2,301, 1,991, 2,003 ms; 275 to 281 MB written | 278, 300, 290 ms | 639, 537, 506 ms; p99 4,768 to 6,380 ms |
+
+The first upsert of a process took 821 to 951 ms. The contended runs predate the change of the retry delay. Their keys are independent draws, so 5% of all pairs of upserts share a key in the first table and 39% in the second. Those are real conflicts, and probably make the tails.
+
+The store received these bytes for each upsert into the orders, including the log, packs, index files and an idle cluster's own writes. They are single runs with one node.
+
+| Run | Bytes |
+|---|---|
+| The first 10 | 161,000 |
+| Beside the other writers, including theirs | 293,000 |
+| 800 without a compaction, with whole vectors | 1,869,000 |
+| 800 without a compaction, with bases | 400,000 |
+
+The lookup reads the key column of every block whose bounds allow a key, so its time grows with the table. A one-probe Bloom filter of the upsert's keys spares it an allocation and a 128-bit hash for each row.
 
 ## The rules
 
@@ -41,6 +77,7 @@ exception is the listing of a single first block, with which old clients read a 
 tag deletion and drop therefore judges every block that has a vector. If some row is marked in all retained versions that have the block, the erasure is blocked. Between two
 such scans the answer cannot change: a new mark's row is shown by the previous version, which is retained, and a restore selects a retained version.
 
+A copy's inherited marks are left to its source block while the version before the copy is retained, so that no erasure is blocked by a row that a retained version shows.
 Two races shaped that rule.
 
 - Once the block is rewritten and expired, the block's own erasure has a later position than the blocked one. A caller that waits for the earlier one would see it

@@ -149,7 +149,14 @@ public final class DeletionVectors {
         if (block == null) {
             return Optional.empty();
         }
-        List<Integer> rows = CatalogRecords.toMessage(ENTRIES.parseValue(value)).getRowsList();
+        DeletionVectorRecord entry = ENTRIES.parseValue(value);
+        if (entry.getBaseVersion() != 0
+                && ENTRIES.get(view, VersionedEntries.encodeKey(blockKey, entry.getBaseVersion())) == null
+                && isNeeded(view, key)) {
+            return Optional.of("The deletion vector of block %d in version %d lacks its base of version %d"
+                    .formatted(block.getBlock().getId(), entry.getVersion(), entry.getBaseVersion()));
+        }
+        List<Integer> rows = CatalogRecords.toMessage(entry).getRowsList();
         int rowCount = BlockHeader.readRowCount(block.getBlock().getMetadata());
         return rows.stream().allMatch(row -> row >= 0 && row < rowCount)
                         && Ordering.natural().isStrictlyOrdered(rows)
@@ -157,6 +164,12 @@ public final class DeletionVectors {
                 : Optional.of(
                         "The deletion vector of block %d in version %d has a row that is repeated, or is not one of the block's %d"
                                 .formatted(block.getBlock().getId(), Versions.decodeVersion(key), rowCount));
+    }
+
+    /** A release may delete a base before an expired entry that refers to it. */
+    private static boolean isNeeded(IndexView view, byte[] key) {
+        String name = Keys.decodeName(key, 0);
+        return new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name))).isVectorNeeded(key);
     }
 
     static byte[] decodeBlockKey(byte[] key) {

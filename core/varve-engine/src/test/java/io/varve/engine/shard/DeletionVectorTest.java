@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.varve.engine.backup.DatabaseRestore;
+import io.varve.engine.catalog.DatabaseFamily;
+import io.varve.engine.format.BackupPage;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.state.Keys;
+import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.BlockHeader;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestValidator;
@@ -21,6 +25,7 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RestorePage;
 import io.varve.protocol.v1.TableChange;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -334,12 +339,44 @@ class DeletionVectorTest extends BackupTestBase {
         assertThat(checkStore().findings()).isEmpty();
         // Only a node's validation of the request refuses these rows.
         Request.Builder append = newAppend(1, ROW_COUNT);
-        getChange(append).addMarksBuilder().setAddedBlockIndex(0).addRows(3).addRows(2);
+        getChange(append).addMarksBuilder().setAddedBlockIndex(0).addRows(2).addRows(2);
         commitRequest(append);
 
         assertThat(checkStore().findings())
                 .singleElement()
                 .satisfies(finding -> assertThat(finding.detail()).contains("deletion vector of block 2"));
+    }
+
+    @Test
+    void fsckFindsAVectorWithoutItsBase() {
+        commitRequest(newAppend(1, ROW_COUNT));
+        commitRequest(newMarks(1, 0));
+        commitRequest(newMarks(1, 1));
+        createBackup(DATABASE);
+        DatabaseRestore.PageSender sender = newPageSender(Integer.MAX_VALUE);
+
+        restoreDatabase(new DatabaseRestore.Destination(
+                "other", "copy", (database, page) -> sender.sendPage(database, omitOldestVector(page))));
+
+        assertThat(checkStore().findings())
+                .filteredOn(finding -> finding.kind() == FsckReport.Kind.INVALID)
+                .singleElement()
+                .satisfies(finding -> assertThat(finding.detail()).contains("lacks its base of version 2"));
+    }
+
+    private static RestorePage omitOldestVector(RestorePage page) {
+        BackupPage.Builder content =
+                ObjectFormat.parseMessage("page", page.getEntries(), BackupPage.parser()).toBuilder();
+        if (content.getEntriesCount() > 0
+                && List.of(DatabaseFamily.values()).get(content.getEntries(0).getFamilyIndex())
+                        == DatabaseFamily.DELETION_VECTORS) {
+            content.removeEntries(content.getEntriesCount() - 1);
+        }
+        ByteString entries = content.build().toByteString();
+        return page.toBuilder()
+                .setEntries(entries)
+                .setEntriesChecksum(ObjectFormat.computeChecksum(entries))
+                .build();
     }
 
     @Test
