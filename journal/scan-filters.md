@@ -21,6 +21,7 @@ What failed on the way:
 
 - DuckDB 2.0 cannot serialize a plan with a C table function. The query is planned against an empty table instead, without the optimizers that would exploit its emptiness.
 - DuckDB 1.5 failed to serialize 3 of 11 test queries, after it had swapped the sides of a join. They were right but slow, which only a test of block counts showed. That optimizer is off while planning.
+  The benchmark then found the same failure for a common table expression with unused columns, so Python also plans without their removal.
 - `now()` is folded, so the plan and the query share a transaction. The CSV export starts again after an intended error, which aborts that transaction; it now plans again.
 - A plan does not show the values of parameters, and DuckDB gives no position for `?`. Python plans with variables in their place, and compares two syntax trees to number them.
 

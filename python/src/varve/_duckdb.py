@@ -22,6 +22,8 @@ from varve._types import map_leaf_types
 STUB_LIMIT = 1 << 61
 _PLAN_DISABLED_OPTIMIZERS = (
     "statistics_propagation,in_clause,late_materialization,join_filter_pushdown,build_side_probe_side,column_lifetime"
+    # DuckDB 1.5 cannot serialize the plan of a common table expression from which it has removed columns.
+    ",unused_columns"
 )
 
 _DISABLED_OPTIMIZERS = "join_filter_pushdown"
