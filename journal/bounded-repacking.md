@@ -54,3 +54,11 @@ Each release read every index entry of its database. It now passes over a table'
 In `ReleaseCostTest`, releasing one block beside 10,000 live ones in 500 versions took 352 decisions, and takes 32, as in a tiny database.
 
 Two costs still follow the size. The scan tests every removed block that a retained version has, and the purge reads the database's whole range of the index files, though it rewrites only sections with a deleted entry.
+
+## The steady state
+
+`bench steady --nodes 1 --shards 8 --databases 375 --rate 62 --keys 0 --filter-cache-ratio 0 --no-control` gives each shard its usual load. One run of six minutes, on three shared cores, sent **2.18** store bytes for each payload byte, with no failed commit or violation.
+It is not comparable with the full-size 2.49 of release 0.4.0, because one lightly loaded node copies and hedges its segments differently.
+
+That run's `store_mib` still rose, from 699 to 1,105. In a shorter run, listings of the cluster's keys found 400 to 560 MiB from the second minute on, without a clear trend, while `store_mib` rose from 594 to 829.
+So that figure counts objects outside the cluster's keys, probably the benchmark's own reference writes. A model of one shard in virtual time stayed between 1.3 and 3 MB of packs and uploads while it committed 34 MB.

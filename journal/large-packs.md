@@ -20,6 +20,8 @@ The sweeps had treated every position below the open pack's as registered, and e
 
 **The store writes from the pack's own buffers.** A block is copied once, into pooled direct memory. Keeping the received arrays instead would have the garbage collector copy them during the seconds that they wait.
 
+By calculation, full packs of 8 MiB cost 0.04 USD per million commits of 64 KiB. Their effect on the slice's bill and on a takeover was not measured by itself.
+
 ## Not built: sorting the shared pack
 
 A decision gives each block its pack and offset for good. A sorted pack would need a second mapping for every read, backup and check, or a relocation entry for every block.

@@ -27,6 +27,12 @@ Safety is unchanged, because any node could already upload for any leader (R14),
 
 **Large commits go to a node on the client's host,** or else in turn to eight nodes that differ from client to client. Spreading over the listed endpoints was rejected: a worker that lists its own node and two seeds would send two thirds of its bytes to those seeds.
 
+## A database larger than its link
+
+`bench links --case database` offers 2,000 commits/s of 64 KiB on links of 100 MB/s. It has run only at a twentieth of that, once, on three shared cores: `--nodes 5 --shards 4 --rate 100 --link-mbit 40 --precompressed --warmup 55s --node-argument=--min-leaders=1`.
+It acknowledged the whole rate, which needs 1.3 links, with a p50 of 114 ms, a p99 of 524 ms and 1.09 store bytes for each payload byte. No commit failed, and the slowest of the warm-up took 3.0 s.
+At a tenth of the size in virtual time, the slowest commit of each settled second took 149 to 188 ms.
+
 ## The size limit stays at 1 MiB
 
 The design estimated that an upload pays from 640 KiB, and proposed a limit of 512 KiB. These are single runs of `fleet --precompressed` with one node, 30 MB/s and a window of 8 s, on three shared cores.
