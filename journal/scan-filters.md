@@ -42,6 +42,22 @@ Python's upserts and deletes could have been mutations that a node runs as a cli
 
 Python's executors refuse work once the main thread has ended, which would have failed the queries of other threads. The client uses plain threads.
 
+## Results
+
+[Performance](../docs/performance.md#tables) has the orders. The second data set has 2 million rows of 45 columns with text keys and no order. This is one run on the same 3 busy cores, and no run alternated with the earlier code.
+
+| Query | Fetched MB | Parquet ms | Python ms | Java ms |
+|---|---|---|---|---|
+| Two columns of all rows | 8.3 | 46 | 652 | 301 |
+| One key | 34 | 125 | 401 | 304 |
+| Five keys | 35 | 901 | 460 | 281 |
+| A prefix of the key | 39 | 108 | 504 | 339 |
+| One organization, whose rows are in most blocks | 294 | 808 | 3,339 | 2,177 |
+| The latest 20 rows | 27 | 314 | 390 | 441 |
+
+A lookup by an unsorted key reads the whole key column, and only a sort key avoids that. A scan of all rows from Python is eight times slower than Parquet. A node decodes, validates and compresses each block again,
+and the view's `LIMIT` probably makes DuckDB consume the batches on one thread. In a profile of the node, decoding took 29% and validation 16%. Bounds that nobody read took 21%, and are no longer computed.
+
 ## Open
 
 - A filter that is known only at run time, such as a join with a calendar, skips nothing. Neither does `ORDER BY ... LIMIT` under a filter.
