@@ -89,6 +89,10 @@ Single runs on an idle 32-core AMD EPYC virtual machine with JDK 17, with window
 | 12,000 commits/s on one node, precompressed | 95 | 153 | 104 | 0.98 |
 | 18,000 commits/s on three nodes | 92 | 161 | 116 | 0.97 |
 
+With packs of 8 MiB and `--segment-bytes 1048576`, one run of the slice had a p50 of 76 ms and a p99 of 120 ms, against 107 for one write. It verified only one database.
+It cost **0.77 USD, which misses the option's target of 0.65**. I had expected 0.61: the three nodes sent 0.053 writes a commit besides their segments, and the single node above 0.030.
+The cause is not known. By the model's differences, 2 MiB would just reach both limits, at about 0.65 USD and 150 ms.
+
 Timers in the slice's middle node gave these shares, for the first commit of each segment:
 
 | Until | p50 ms | p99 ms |

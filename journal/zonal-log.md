@@ -148,19 +148,25 @@ with one store request in place of two.
 
 ### Why the p99 is twice the roofline
 
-A later build ran `fleet --log-zones 3` on an idle 32-core machine with collection logs and timers, and with a thread of its own for the stream's writer. Each row is one run of 15 s.
-The times are those of a segment's first commit inside a node, for the nodes that the host did not stall.
+A later build ran `fleet --log-zones 3` on an idle 32-core machine, with collection logs and timers. Each figure is one run of 15 s, and half of the runs verified only one database.
+The times inside a node are those of a segment's first commit. "Own thread" puts the stream's writer on the thread of the stream readers, instead of the shards' pool.
 
-| Nodes' collector | Young pauses | p50 ms | p90 ms | p99 ms | The workers' p99, all nodes |
-|---|---|---|---|---|---|
-| G1, the default | 15.5 ms, every 1.7 s | 17.5 | 20.2 | 29 to 31 | 36 |
-| G1 with a young generation of 55% and 8 threads | 22 ms, every 3.3 s | 17.5 | 20.3 | 31 | 58 |
-| ZGC on JDK 25 | None | 17.6 | 19.7 | 26 | 91 |
+| Nodes | Young pauses | p50 in a node, ms | p99 in each node, ms | The workers' p99, and p99.9 |
+|---|---|---|---|---|
+| **Defaults** | 16 ms, every 1.9 s | 18.4 to 18.8 | 27 to 31 | 35, 48; 50, 63 |
+| Own thread | 15.5 ms, every 1.7 s | 17.4 | 29, 31, 72 | 36; 130 |
+| Own thread, young generation of 55%, 8 collector threads | 22 ms, every 3.3 s | 17.5 | 31, 72, 97 | 58; 186 |
+| Own thread, young generation of 10%, tenuring threshold 0 | 10.5 ms, every 0.7 s | 17.5 | 28 to 66 | 68, 71; 191, 189 |
+| Own thread, ZGC on JDK 25 | None | 17.6 | 26, 26, 59 | 91; 270 |
 
-The wait for the cut has a median of 2.7 ms and the quorum one of 14.8, where the profile allows about 12. The order of slots adds 0.1 ms. So the p90 is near the roofline, and the p99 is made of stalls:
+With the defaults, the wait for the cut has a median of 2.8 ms and the quorum one of 15.5, where the profile allows about 12. The order of slots adds 0.1 ms, and the p90 is 21 ms. So the p99 is made of stalls:
 
-- **Young collections stop a node for 0.9% of the time,** and delay about 2% of its commits. A pause mostly copies what the log retains until the next checkpoint: 1.8 KB a commit, and each byte twice,
-  because the tenuring threshold is 1. That is why a larger young generation only makes the pauses longer.
-- **Stalls of the host and the simulators** do the rest. In each run, one or two nodes had a p99 of 59 to 97 ms, also without collection pauses, and the simulators' overhead had a p99 of 4 to 12 ms.
+- **Young collections stop a node for 0.9% of the time,** and delay about 2% of its commits. A pause mostly copies what the log retains until the next checkpoint, 1.8 KB a commit.
+  A larger young generation lengthens the pauses. I expected a small one with immediate promotion to give 5 ms, but its pauses had 10, and took 1.4% of the time.
+- **The workers' own pauses** have 3 to 9 ms, and the simulators' overhead had a p99 of 4 to 33 ms.
 
-Even without pauses a node needs 26 ms, so the target of 22 ms is out of reach while a commit needs two requests in turn (S8). The writer's own thread was not kept, because its control run timed out.
+The writer's own thread gains 1 ms at the median, but every run with it had a p99.9 of at least 130 ms. I first blamed the host for those stalls, until the runs without it had none.
+The likely cause is the long tasks of the readers and the collector on that thread. None of these changes was kept.
+
+Even without pauses a node needs 26 ms, so the target of 22 ms is missed. What remains to try is a thread that the writer shares with nothing, and a log tail outside the heap.
+The slice with zones had a p99 of 35.8 ms in one run with the defaults, for 1.31 USD per million commits.
