@@ -13,15 +13,15 @@ export MAVEN_ARGS := --batch-mode --no-transfer-progress -Daether.syncContext.na
 # The seconds that a stage needs on 32 cores of a slow host, beside the others. Its timeout is three times that. The default is a
 # floor, because any stage may have to download its dependencies.
 DEFAULT_SECONDS := 420
-SECONDS_verify := 960
-SECONDS_cpu-bound-tests := 960
-SECONDS_release := 720
+SECONDS_verify := 1500
+SECONDS_cpu-bound-tests := 1500
+SECONDS_release := 900
 SECONDS_slow-tests-varve-sql := 600
 SECONDS_slow-tests-varve-tools := 600
 SECONDS_slow-tests-varve-cli := 600
 SECONDS_rule-mutations := 600
-SECONDS_python-tests := 600
-SECONDS_newest-python-tests := 600
+SECONDS_python-tests := 900
+SECONDS_newest-python-tests := 900
 # A smaller machine gives each stage fewer threads. Set this variable on a busy one.
 TIMEOUT_FACTOR ?= $(shell echo $$((3 * ((31 + $(CORE_COUNT)) / $(CORE_COUNT)))))
 
