@@ -24,6 +24,8 @@ That end is a durable release or a published end, and neither ever changes. So e
 - **One successor.** The claim is a compare-and-swap, and a root has at most one. The old leader's own swaps fail from then on, so the checkpoint under a claim is final.
 - **No lost commit.** The old leader's acknowledged commits precede the end, and the successor starts only once it holds the log up to there. That is the same condition as before.
 - **Readers.** A walk that finds neither a release nor an end was made before the successor could start. Otherwise it follows the claim.
+  A stopping leader's final checkpoint covers its release, and no walker finds that release afterwards. So a process that knows it adds no claim to that root, and stores the end instead.
+  The first version did claim, and [readers missed commits](bugs/bug-late-claim-hid-release.md).
 - **S6 and R34** still count from the end, because the successor starts after it.
 - **S16.** A root with a claim counts as a revision of the claimed epoch, so two claims on copies of one root differ. No mutation is decided before the record names it.
 - **Deletion.** A claim names its stream (S7), and a leader that asks whether it has a successor counts a claim as one (R14).

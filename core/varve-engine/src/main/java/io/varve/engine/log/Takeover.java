@@ -2,6 +2,7 @@ package io.varve.engine.log;
 
 import io.varve.engine.format.LegacyPosition;
 import io.varve.engine.format.LogExtent;
+import io.varve.engine.format.LogSection;
 import io.varve.engine.format.SuccessorClaim;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.Priority;
@@ -113,6 +114,11 @@ public final class Takeover {
         return tail.hasRoot()
                 && tail.findRelease() != null
                 && tail.getRoot().epoch().number() >= suspectedEpoch;
+    }
+
+    private boolean isReleaseCheckpointed() {
+        LogSection release = tail.findRelease();
+        return release != null && release.getEndPosition() <= tail.getRoot().getCheckpoint();
     }
 
     private CompletableFuture<Optional<OwnClaim>> start() {
@@ -252,6 +258,10 @@ public final class Takeover {
                     Root root = tail.getRoot();
                     // R7: another candidate has won.
                     if (!root.getLatestEpoch().equals(predecessor)) {
+                        return CompletableFuture.allOf();
+                    }
+                    // S19: no walker finds a release that the checkpoint covers, so the root must store that end.
+                    if (endSlot.isEmpty() && isReleaseCheckpointed()) {
                         return CompletableFuture.allOf();
                     }
                     Root claimed = root.withClaim(newClaim(predecessor, writer), getRecordedEpoch());

@@ -10,6 +10,7 @@ import io.varve.engine.shard.Shard;
 import io.varve.storage.ByteRange;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,29 @@ final class EarlyClaimTest extends StreamTestBase {
 
         assertThat(awaitVersion(reader.startStoreRead(0))).isEqualTo(4);
         assertStoreIsIntact(4);
+    }
+
+    @Test
+    void readerFollowsLateClaimAfterFinalCheckpointHasCoveredRelease() {
+        Host zonalLeader = new Host("zonalLeader", SimulatedZones.URIS.subList(0, 3));
+        first.stepDown(0);
+        zonalLeader.takeOver(0);
+        runSeconds(5);
+        zonalLeader.holdCheckpoints();
+        zonalLeader.commitBlock(0);
+        CompletableFuture<OptionalLong> release = zonalLeader.shards.get(0).stepDownWithoutSuccessor();
+        environment.runFor(Duration.ofMillis(200));
+        // The successor reads the release before the final checkpoint covers it.
+        assertThat(awaitVersion(second.startStoreRead(0))).isOne();
+        zonalLeader.connection.releaseRequests();
+        long endSlot = environment.await(release).orElseThrow();
+
+        environment.await(successor.claimShard(2));
+        environment.await(successor.takeOverReleased(2, endSlot));
+        second.connection.holdRequests(ROOT_WRITES);
+        assertThat(second.commitBlock(0)).isEqualTo(2);
+
+        assertThat(awaitVersion(reader.startStoreRead(0))).isEqualTo(2);
     }
 
     @Test
