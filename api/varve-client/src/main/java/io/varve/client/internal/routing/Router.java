@@ -99,13 +99,16 @@ public final class Router {
 
     /** {@code allowsFallback} is false if the nodes are only busy, because a read from the store costs their hosts more. */
     public Selection selectNode(Request request, @Nullable NodeState failedNode, boolean allowsFallback) {
+        // A leader names only uploaders that reach the store. They stall on its link, which must not get the blocks.
+        boolean isLarge = UploaderSelector.isLarge(request);
         NodeState uploader = uploaders.selectUploader(
-                request, node -> node != failedNode && checkUsable(node) && node.isWarm(deadlines.getTimeNanos()));
+                request,
+                node -> node != failedNode && checkUsable(node) && (!isLarge || node.isWarm(deadlines.getTimeNanos())));
         if (uploader != null) {
             return new Selection(
                     uploader, ShardMap.UNKNOWN_SHARD, null, uploader.getLatency(Requests.getKind(request), true));
         }
-        boolean isBulk = request.hasReadBlock() || UploaderSelector.isLarge(request);
+        boolean isBulk = request.hasReadBlock() || isLarge;
         int shard = isBulk ? ShardMap.UNKNOWN_SHARD : shardMap.getShard(request);
         ShardMap.Route route = shardMap.getRoute(shard);
         NodeState leader = route.leader();
