@@ -33,6 +33,24 @@ Safety is unchanged, because any node could already upload for any leader (R14),
 It acknowledged the whole rate, which needs 1.3 links, with a p50 of 114 ms, a p99 of 524 ms and 1.09 store bytes for each payload byte. No commit failed, and the slowest of the warm-up took 3.0 s.
 At a tenth of the size in virtual time, the slowest commit of each settled second took 149 to 188 ms.
 
+### Two feedback loops
+
+With the planner that sees links, `BusyDatabaseTest` missed its p99 of 400 ms, 10 s after the load began. A trace of each link showed two loops:
+
+1. Descriptors waited on the leader's full link, so attempts through an uploader stalled. The client then avoided that uploader for 10 s, and sent its blocks to the leader.
+2. The uploader count follows the decided rate. A saturated leader decided 2.9 of the 13 MB/s offered, named one uploader, and saturated that one too.
+
+| Change | Seeds that settle | After the leader's crash |
+|---|---|---|
+| The count follows a peak of the rate, with a half-life of 20 s | 3 of 6 | 6 of 6 |
+| That, and a request keeps its uploader while it waits for a permit | 2 of 6 | 6 of 6 |
+| Clients avoid no named uploader after a stall (chosen) | 10 of 12 | 4 of 4 |
+| That with the peak, with or without the kept uploader | 5 of 6 | |
+| That with the peak, and eight uploaders while the leader's link is saturated | 16 of 16 | **0 of 4** |
+
+The last row is the commit "Name eight uploaders while a leader's link is saturated". It breaks the second loop, but then no uploader ever measures its link. The only measurement dies with
+the leader, and the successor saturates its own link when the hints expire. So that commit needs a successor that inherits the measurement. Until then, the second loop remains: the two failing seeds had a p99 of 4 and 5 s.
+
 ## The size limit stays at 1 MiB
 
 The design estimated that an upload pays from 640 KiB, and proposed a limit of 512 KiB. These are single runs of `fleet --precompressed` with one node, 30 MB/s and a window of 8 s, on three shared cores.

@@ -27,18 +27,11 @@ final class UploadPolicy {
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The uploaders must outlast the backlog of a saturation. */
-    private static final double PEAK_HALF_LIFE_SECONDS = 20;
-
-    /** The rate through a saturated link hides the demand, which is then assumed to be this many budgets: eight uploaders. */
-    private static final int SATURATED_BUDGET_COUNT = 15;
-
     private final Epoch epoch;
     private final LogShare logShare;
     private final int inlineCommitBytes;
     private final Supplier<UploadCapacity> capacity;
     private final Map<String, Long> windowBytesByDatabase = new HashMap<>();
-    private final Map<String, Long> peakRatesByDatabase = new HashMap<>();
     private final Map<String, List<String>> uploadersByDatabase = new HashMap<>();
     private long windowStartNanos;
     private boolean wasSaturated;
@@ -118,21 +111,13 @@ final class UploadPolicy {
     /** Moving shards cannot relieve a link that one database fills. */
     private void assignUploaders(double windowSeconds) {
         UploadCapacity current = capacity.get();
-        // Too few uploaders lower the decided rate, so a count that followed that rate down would lower it further.
-        double decayFactor = Math.pow(0.5, windowSeconds / PEAK_HALF_LIFE_SECONDS);
-        peakRatesByDatabase.replaceAll((database, rate) -> (long) (decayFactor * (double) rate));
-        windowBytesByDatabase.forEach((database, byteCount) -> {
-            long rate = (long) (byteCount / windowSeconds);
-            boolean hidesDemand = wasSaturated && rate > current.linkBudget();
-            peakRatesByDatabase.merge(
-                    database,
-                    hidesDemand ? Math.max(rate, SATURATED_BUDGET_COUNT * current.linkBudget()) : rate,
-                    Math::max);
-        });
-        peakRatesByDatabase.values().removeIf(rate -> rate <= current.linkBudget());
         uploadersByDatabase.clear();
-        peakRatesByDatabase.forEach(
-                (database, rate) -> uploadersByDatabase.put(database, current.selectUploaders(database, rate)));
+        windowBytesByDatabase.forEach((database, byteCount) -> {
+            long bytesPerSecond = (long) (byteCount / windowSeconds);
+            if (bytesPerSecond > current.linkBudget()) {
+                uploadersByDatabase.put(database, current.selectUploaders(database, bytesPerSecond));
+            }
+        });
     }
 
     private boolean hasQueuedWrites() {
