@@ -49,6 +49,6 @@ The steps at 40,000 commits/s, in ms after the signal, with the range of the thr
 | The same, but after 250 ms instead of 100 in any case | 588, 714, 738, 674, 572, 1,262 | 651-1,078 |
 
 The last was not kept, because one of 30 seeds then missed the limit of `StandbyTest.newStandbyIsReadyForSecondFailure`. The kept version takes 155-236 ms there on 60 seeds, against a limit of 250.
-One seed of six still misses the limit of 1 s, so that test remains an expected failure. Standbys are chosen without regard to the load that they would inherit, which is the next thing to change.
+One seed of six still missed the limit of 1 s. After later changes to the planner all six pass, with a margin that was not measured. Standbys are chosen without regard to the load that they would inherit, which is the next thing to change.
 
 When 10 of 30 nodes are killed at once, with all 8 leaders, the slowest commit takes 469 and 503 ms on two seeds. That is in virtual time without CPU costs, at 1,000 commits/s.

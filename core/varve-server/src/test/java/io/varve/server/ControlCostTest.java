@@ -4,6 +4,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scenarios of {@link StabilityTest}, with probes and timers that cost as much CPU time as other work. */
@@ -20,10 +22,10 @@ class ControlCostTest {
         runScenarioOnManySeeds(StabilityTest::starvationOfHalfOfTheNodesCreatesNoWork);
     }
 
-    @Test
-    @ExpectedToFail(value = "The slowest commit takes over 1 s", withExceptions = AssertionError.class)
-    void crashCostsOneReadOfTheStream() {
-        runScenarioOnManySeeds(StabilityTest::crashCostsOneReadOfTheStream);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void crashCostsOneReadOfTheStream(int seed) {
+        runScenario(seed, StabilityTest::crashCostsOneReadOfTheStream);
     }
 
     @Test
