@@ -79,17 +79,22 @@ public final class CatalogRecords {
     }
 
     public static TableDelta toMessage(TableDeltaRecord record) {
-        return TableDelta.newBuilder()
-                .setTable(record.getTable())
+        // Adding an empty list allocates an array, and two of those triple the heap of a page of history.
+        TableDelta.Builder message = TableDelta.newBuilder();
+        if (record.getRemovedBlockIdsCount() > 0) {
+            message.addAllRemovedBlockIds(record.getRemovedBlockIdsList());
+        }
+        if (record.getMarkedBlockIdsCount() > 0) {
+            message.addAllMarkedBlockIds(record.getMarkedBlockIdsList());
+        }
+        return message.setTable(record.getTable())
                 .setFirstBlockId(record.getFirstBlockId())
                 .setAddedBlockCount(record.getAddedBlockCount())
-                .addAllRemovedBlockIds(record.getRemovedBlockIdsList())
                 .setCreated(record.getCreated())
                 .setTruncated(record.getTruncated())
                 .setDropped(record.getDropped())
                 .setMetadataChanged(record.getMetadataChanged())
                 .setInsertedBlockCount(record.getInsertedBlockCount())
-                .addAllMarkedBlockIds(record.getMarkedBlockIdsList())
                 .setMarkedRowCount(record.getMarkedRowCount())
                 .setRowsUnchanged(record.getRowsUnchanged())
                 .addAllDeletedRows(Lists.transform(
