@@ -75,6 +75,44 @@ The default slice on `edb14f9b`, alternating with the baseline, on a host that w
 | Baseline | 369 | 122.4 | 0, 0 | 1.286 | 1,011 |
 | New | 361 | 124.3 | 0, 0 | 1.285 | 1,014 |
 
+## Release 0.5.0 against the baseline
+
+Each comparison alternated on a fresh machine of the same type. No commit or read failed, no commit was uncertain, and verification found no violation. Both builds precede the release's last fixes.
+
+The slice, with a warm-up of 30 s and a window of 60 s. The host withheld at most 0.1% of the CPU time.
+
+| Build | p50 ms | p99 ms | Slowest, ms | One write, ms | USD/M | Node µs | Store bytes | Live heap, MiB |
+|---|---|---|---|---|---|---|---|---|
+| Baseline | 73.5 | 121.1 | 185 | 104.1 | 1.283 | 926 | 2.260 | 603 |
+| `bf6c56b9` | 68.0 | 107.0 | 168 | 105.9 | 0.997 | 665 | 2.253 | 615 |
+| Baseline | 72.0 | 116.6 | 171 | 106.6 | 1.286 | 863 | 2.260 | 602 |
+| `bf6c56b9` | 67.7 | 108.1 | 156 | 105.6 | 0.994 | 593 | 2.239 | 616 |
+| Baseline | 72.3 | 119.4 | 217 | 106.8 | 1.284 | 890 | 2.260 | 609 |
+| `bf6c56b9` | 67.6 | 106.6 | 165 | 106.2 | 0.996 | 614 | 2.233 | 623 |
+
+`failover --warmup 20s --duration 30s`, in milliseconds. That window is half of what a final figure needs.
+
+| Build | SIGTERM | SIGKILL | SIGSTOP | p50 | p99 | Slowest | Withheld CPU time |
+|---|---|---|---|---|---|---|---|
+| Baseline | 326 | 1,146 | 1,323 | 58 | 781 | 1,575 | 0.8% |
+| `9e20338e` | 193 | 580 | 688 | 44 | 190 | 857 | 0.1% |
+| Baseline | 290 | 1,926 | 1,388 | 56 | 1,399 | 2,589 | 0.1% |
+| `9e20338e` | 103 | 782 | 731 | 43 | 371 | 969 | 0.1% |
+| Baseline | 271 | 1,243 | 1,340 | 56 | 922 | 1,695 | 0.8% |
+| `9e20338e` | 103 | 782 | 643 | 44 | 312 | 880 | 0.0% |
+
+[An earlier build](failover-at-full-load.md#trace) stalled for 765 to 860 ms after SIGSTOP, with windows of 45 s, so the margin to the target of 750 is small.
+
+These are single runs of `9e20338e` after a warm-up of 25 s, with no baseline beside them. They cannot show that a target is met.
+
+| Load | Window | p50 ms | p99 ms | One write, ms | USD/M | Node µs | Store bytes |
+|---|---|---|---|---|---|---|---|
+| The slice, `--segment-bytes 2097152` | 20 s | 97.3 | 157.3 | 99.8 | 0.479 | 628 | 2.24 |
+| The slice, `--log-zones 3 --store-discards-bodies` | 15 s | 21.5 | 38.9 | 105.2 | 1.275 | 877 | 4.20 |
+| `fleet` with small blocks | 15 s | 36.1 | 61.1 | 104.3 | 0.226 | 203 | 4.94 |
+
+Segments of 2 MiB cost less than the target of 0.65 USD, but exceed 1.4 times one write. A size between 1 and 2 MiB may meet both, and was not measured. Nor was JSON content.
+
 ## Decisions
 
 **`managed=true` first needed exactly one endpoint,** because several are usually servers that an operator runs. A run at full size needs dozens of simulators, so it now covers
