@@ -94,3 +94,16 @@ In one run with blocks of 2 MiB, the first commit took 3.1 s and the next thirte
 - The growth of the assumed rate over an hour is tested only as a function, and on no running cluster.
 - With a zonal log, the meter sees only the packs, so it underestimates the link.
 - `ControlCostTest` still misses two limits, and a leader with four busy loops still sheds reads.
+
+## Runs at full size
+
+Both cases ran side by side on 32 idle cores, with a warm-up of 60 s and a window of 30 s: once on bdd47bc8, and twice on 03cb2e72.
+
+| Case | Build | Commits/s | Failed | Uncertain | Takeovers |
+|---|---|---|---|---|---|
+| Spares | bdd47bc8 | 1,202 | 6,449 | | 128 |
+| | 03cb2e72 | 1,584 and 1,601 | 0 | | 20 and 31 |
+| Overload, with a capacity of 995/s | bdd47bc8 | 679 | 34,368 | 3,082 | 119 |
+| | 03cb2e72 | 813 and 766 | 29,192 and 30,459 | 2,524 and 2,403 | 0 |
+
+Neither case passed on 03cb2e72. The p99 with spares was 2.6 and 1.4 s against a limit of 1 s, and the overload left outcomes uncertain, which the runs in virtual time had not shown.
