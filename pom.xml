@@ -388,6 +388,13 @@
         <module>dev/peers</module>
       </modules>
     </profile>
+    <!-- Each connector has a profile, so that the default build needs neither the engine's libraries nor its JDK. -->
+    <profile>
+      <id>trino</id>
+      <modules>
+        <module>connectors/trino</module>
+      </modules>
+    </profile>
     <!-- Tests tagged "slow" run only if -Dtest selects them, or with -DexcludedGroups= as in .ci/run. -->
     <profile>
       <id>exclude-slow-tests</id>

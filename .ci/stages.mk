@@ -44,7 +44,9 @@ ENTER_COPY = mkdir -p $(SCRATCH_DIRECTORY)/$1/target; \
 PRIVATE_MAVEN := ./mvnw -Dquick -Dmaven.repo.local=$(SCRATCH_DIRECTORY)/repository -Dmaven.repo.local.tail=$(HOME)/.m2/repository
 TEST_MODULE := cd $(SCRATCH_DIRECTORY)/slow; $(PRIVATE_MAVEN) surefire:test --projects
 
-MODULES := $(patsubst %/src/test,%,$(wildcard */*/src/test))
+# The connectors are outside the default build, and each has one stage for its static checks and all of its tests.
+CONNECTOR_STAGES :=
+MODULES := $(filter-out connectors/%,$(patsubst %/src/test,%,$(wildcard */*/src/test)))
 LONGEST_MODULES := dev/varve-tools apps/varve-cli dev/varve-verify api/varve-sql core/varve-server core/varve-engine dev/varve-bench examples/kafka
 MODULE_NAMES := $(notdir $(LONGEST_MODULES) $(filter-out $(LONGEST_MODULES),$(MODULES)))
 DEFAULT_STAGES := $(addprefix tests-,$(MODULE_NAMES))
@@ -55,7 +57,7 @@ MODEL_STAGES := $(patsubst dev/models/%.pml,model-%,$(wildcard dev/models/*.pml)
 QUICK_SETUP_STAGES := build tools python-tools
 ALL_SETUP_STAGES := $(QUICK_SETUP_STAGES) newest-python-tools $(RELEASE_STAGES)
 QUICK_STAGES := python-tests rule-mutations $(DEFAULT_STAGES) python-checks
-ALL_STAGES := release cpu-bound-tests python-tests newest-python-tests rule-mutations $(MODEL_STAGES) $(SLOW_STAGES) python-checks
+ALL_STAGES := release cpu-bound-tests python-tests newest-python-tests $(CONNECTOR_STAGES) rule-mutations $(MODEL_STAGES) $(SLOW_STAGES) python-checks
 
 .PHONY: all quick setup verify static-checks test-classes $(sort $(ALL_SETUP_STAGES) $(ALL_STAGES) $(QUICK_STAGES))
 all: setup verify $(ALL_STAGES) test-classes
@@ -113,7 +115,7 @@ cpu-bound-tests: build
 	    -Djunit.jupiter.execution.parallel.mode.default=concurrent $(call PARALLELISM,$(CPU_BOUND_THREAD_COUNT)) \
 	    -Dtest.maxHeap=$$(($(CPU_BOUND_THREAD_COUNT) + 3))g'
 
-test-classes: verify $(SLOW_STAGES) cpu-bound-tests rule-mutations
+test-classes: verify $(SLOW_STAGES) $(CONNECTOR_STAGES) cpu-bound-tests rule-mutations
 	$(RUN) '.ci/check-test-classes $(patsubst %,target/ci-logs/%.log,$^)'
 
 # Breaks each safety rule in turn, and requires a check to notice.

@@ -14,6 +14,15 @@ public final class BlockInfo {
         this.descriptor = descriptor;
     }
 
+    /** Returns the block of which {@link #toDescriptor} returned {@code descriptor}, possibly in another process. */
+    public static BlockInfo fromDescriptor(BlockDescriptor descriptor) {
+        return new BlockInfo(descriptor);
+    }
+
+    public BlockDescriptor toDescriptor() {
+        return descriptor;
+    }
+
     /** Returns the id, which increases in commit order. */
     public long getId() {
         return descriptor.getId();

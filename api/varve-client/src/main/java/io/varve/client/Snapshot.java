@@ -46,6 +46,10 @@ public final class Snapshot {
         this.descriptor = descriptor;
     }
 
+    public String getDatabaseName() {
+        return database.getName();
+    }
+
     public long getVersion() {
         return version;
     }

@@ -6,7 +6,6 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import io.varve.client.BlockInfo;
 import io.varve.protocol.v1.KeyFilter;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,9 +22,6 @@ public final class ScanPlanner {
     private final KeyMatcher matcher;
     private final LongAdder scannedBytes = new LongAdder();
 
-    /** Consecutive blocks of a scan, which one worker reads with {@link #readSplit}. */
-    public record Split(List<BlockInfo> blocks) {}
-
     /** For a {@link ScanFilter.TopRows}, this lists the table and reads one column of a few blocks. */
     public ScanPlanner(TableSnapshot table, ScanFilter filter) {
         this.table = table;
@@ -34,34 +30,31 @@ public final class ScanPlanner {
     }
 
     /** Returns splits of about {@code targetBytes} stored bytes in block order, while the listing streams. */
-    public Iterable<Split> planSplits(long targetBytes) {
+    public Iterable<ScanSplit> planSplits(long targetBytes) {
         checkArgument(targetBytes > 0, "targetBytes is %s; expected at least 1", targetBytes);
         return () -> new AbstractIterator<>() {
             private final Iterator<BlockInfo> blocks = listBlocks().iterator();
 
             @Override
-            protected @Nullable Split computeNext() {
-                List<BlockInfo> split = new ArrayList<>();
-                for (long byteCount = 0; byteCount < targetBytes && blocks.hasNext(); ) {
-                    split.add(blocks.next());
-                    byteCount += split.get(split.size() - 1).getStoredSize();
-                }
-                return split.isEmpty() ? endOfData() : new Split(List.copyOf(split));
+            protected @Nullable ScanSplit computeNext() {
+                // The bounds have been applied, so a worker needs the filter only to probe a block's rows.
+                return blocks.hasNext()
+                        ? ScanSplit.takeBlocks(
+                                table,
+                                matcher.isSelective() ? filter : KeyFilter.getDefaultInstance(),
+                                blocks,
+                                targetBytes)
+                        : endOfData();
             }
         };
     }
 
-    /** Fetches {@code columns} of the blocks of {@code split}, in order and in bounded memory. It filters no rows within a block. */
-    public Iterable<RowBlock> readSplit(Split split, List<Column> columns) {
-        return readBlocks(split.blocks(), columns);
-    }
-
-    /** Like {@link #readSplit} for all splits. */
+    /** Fetches {@code columns} of the blocks, in order and in bounded memory. It filters no rows within a block. */
     public Iterable<RowBlock> scanBlocks(List<Column> columns) {
-        return readBlocks(listBlocks(), columns);
+        return readMatchingBlocks(table, listBlocks(), columns, matcher, scannedBytes);
     }
 
-    /** Returns how many stored bytes this planner and its scans have fetched. */
+    /** Returns how many stored bytes this planner and {@link #scanBlocks} have fetched. */
     public long getScannedBytes() {
         return scannedBytes.sum();
     }
@@ -77,7 +70,12 @@ public final class ScanPlanner {
                 block -> matcher.mayMatch(BlockStatistics.ofBlock(table.getName(), block)));
     }
 
-    private Iterable<RowBlock> readBlocks(Iterable<BlockInfo> blocks, List<Column> columns) {
+    static Iterable<RowBlock> readMatchingBlocks(
+            TableSnapshot table,
+            Iterable<BlockInfo> blocks,
+            List<Column> columns,
+            KeyMatcher matcher,
+            LongAdder scannedBytes) {
         Iterable<RowBlock> read = table.readBlocks(blocks, columns, matcher, scannedBytes);
         return matcher.isSelective() ? Iterables.filter(read, RowBlock::mayMatchFilter) : read;
     }

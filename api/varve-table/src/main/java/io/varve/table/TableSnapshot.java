@@ -64,6 +64,10 @@ public final class TableSnapshot {
         return info.getName();
     }
 
+    String getDatabaseName() {
+        return snapshot.getDatabaseName();
+    }
+
     public long getVersion() {
         return snapshot.getVersion();
     }

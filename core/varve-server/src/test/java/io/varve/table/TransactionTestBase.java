@@ -61,7 +61,7 @@ abstract class TransactionTestBase {
     private final Transport transport = GrpcTransport.forClient(Credentials.NONE);
 
     @AutoClose
-    private VarveClient client;
+    VarveClient client;
 
     @AutoClose
     private VarveClient observedClient;
