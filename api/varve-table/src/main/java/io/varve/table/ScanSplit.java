@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.CodedInputStream;
 import io.varve.client.BlockInfo;
 import io.varve.client.VarveClient;
 import io.varve.protocol.BlockHeader;
@@ -9,11 +10,8 @@ import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.KeyFilter;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.Request;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
@@ -66,13 +64,9 @@ public final class ScanSplit {
     /** Throws {@link IllegalArgumentException} if {@code bytes} cannot be parsed as a result of {@link #toBytes}. */
     public static ScanSplit fromBytes(byte[] bytes) {
         try {
-            InputStream input = new ByteArrayInputStream(bytes);
-            Request listing = Request.parseDelimitedFrom(input);
-            BlockPage page = BlockPage.parseDelimitedFrom(input);
-            if (page == null) {
-                throw new EOFException("the blocks are missing");
-            }
-            return new ScanSplit(listing, page);
+            // Unlike parseDelimitedFrom, readBytes detects a message that is cut between two fields.
+            CodedInputStream input = CodedInputStream.newInstance(bytes);
+            return new ScanSplit(Request.parseFrom(input.readBytes()), BlockPage.parseFrom(input.readBytes()));
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "The %d bytes are not a split: %s".formatted(bytes.length, e.getMessage()), e);
