@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from varve.v1 import commit_pb2 as varve_dot_v1_dot_commit__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1avarve/v1/transaction.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"U\n\x10\x42\x65ginTransaction\x12\x10\n\x08lease_ms\x18\x01 \x01(\r\x12\x13\n\ncommit_key\x18\x8c\x01 \x01(\t\x12\x1a\n\x11\x63ommit_request_id\x18\x8d\x01 \x01(\t\"^\n\nStageBatch\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\x12\x1e\n\x05\x62\x61tch\x18\x02 \x01(\x0b\x32\x0f.varve.v1.Batch\">\n\x05\x42\x61tch\x12\r\n\x05index\x18\x01 \x01(\r\x12&\n\x07\x63hanges\x18\x02 \x03(\x0b\x32\x15.varve.v1.TableChange\"D\n\x10RenewTransaction\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\"\\\n\x13RollbackTransaction\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\x12\x13\n\x0b\x62\x61tch_count\x18\x02 \x01(\r\"E\n\x11ResumeTransaction\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\"D\n\x10\x41\x62ortTransaction\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\"\x1c\n\x0eGetTransaction\x12\n\n\x02id\x18\x01 \x01(\t\"3\n\x10ListTransactions\x12\x10\n\x08\x61\x66ter_id\x18\x01 \x01(\t\x12\r\n\x05limit\x18\x02 \x01(\r\"I\n\x0bListBatches\x12\x16\n\x0etransaction_id\x18\x01 \x01(\t\x12\x13\n\x0b\x66irst_index\x18\x02 \x01(\r\x12\r\n\x05limit\x18\x03 \x01(\r\"\xb0\x03\n\x15TransactionDescriptor\x12\n\n\x02id\x18\x01 \x01(\t\x12\r\n\x05owner\x18\x02 \x01(\t\x12\x34\n\x05state\x18\x03 \x01(\x0e\x32%.varve.v1.TransactionDescriptor.State\x12\x14\n\x0c\x62\x61se_version\x18\x04 \x01(\x04\x12\x13\n\x0b\x62\x61tch_count\x18\x05 \x01(\r\x12\x13\n\x0b\x62lock_count\x18\x06 \x01(\r\x12\x14\n\x0cstored_bytes\x18\x07 \x01(\x04\x12\x10\n\x08lease_ms\x18\x08 \x01(\r\x12\x1a\n\x12lease_remaining_ms\x18\t \x01(\r\x12\x14\n\x0cmin_sequence\x18\n \x01(\x04\x12(\n\x07receipt\x18\x0b \x01(\x0b\x32\x17.varve.v1.CommitReceipt\x12\x13\n\ncommit_key\x18\x8c\x01 \x01(\t\x12\x1a\n\x11\x63ommit_request_id\x18\x8d\x01 \x01(\t\"Q\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x08\n\x04OPEN\x10\x01\x12\r\n\tCOMMITTED\x10\x02\x12\x0b\n\x07\x41\x42ORTED\x10\x03\x12\x0b\n\x07\x45XPIRED\x10\x04\"Z\n\x0fTransactionPage\x12\x35\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x1f.varve.v1.TransactionDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"?\n\tBatchPage\x12 \n\x07\x62\x61tches\x18\x01 \x03(\x0b\x32\x0f.varve.v1.Batch\x12\x10\n\x08has_more\x18\x02 \x01(\x08\x42*\n\x14io.varve.protocol.v1B\x10TransactionProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1avarve/v1/transaction.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"U\n\x10\x42\x65ginTransaction\x12\x10\n\x08lease_ms\x18\x01 \x01(\r\x12\x13\n\ncommit_key\x18\x8c\x01 \x01(\t\x12\x1a\n\x11\x63ommit_request_id\x18\x8d\x01 \x01(\t\"^\n\nStageBatch\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\x12\x1e\n\x05\x62\x61tch\x18\x02 \x01(\x0b\x32\x0f.varve.v1.Batch\"R\n\x05\x42\x61tch\x12\r\n\x05index\x18\x01 \x01(\r\x12&\n\x07\x63hanges\x18\x02 \x03(\x0b\x32\x15.varve.v1.TableChange\x12\x12\n\twriter_id\x18\xca\x02 \x01(\x04\"D\n\x10RenewTransaction\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\"v\n\x13RollbackTransaction\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\x12\x13\n\x0b\x62\x61tch_count\x18\x02 \x01(\r\x12\x18\n\x0fkept_writer_ids\x18\xca\x02 \x03(\x04\"E\n\x11ResumeTransaction\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\"D\n\x10\x41\x62ortTransaction\x12\x30\n\x0btransaction\x18\x01 \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\"\x1c\n\x0eGetTransaction\x12\n\n\x02id\x18\x01 \x01(\t\"3\n\x10ListTransactions\x12\x10\n\x08\x61\x66ter_id\x18\x01 \x01(\t\x12\r\n\x05limit\x18\x02 \x01(\r\"I\n\x0bListBatches\x12\x16\n\x0etransaction_id\x18\x01 \x01(\t\x12\x13\n\x0b\x66irst_index\x18\x02 \x01(\r\x12\r\n\x05limit\x18\x03 \x01(\r\"\xb0\x03\n\x15TransactionDescriptor\x12\n\n\x02id\x18\x01 \x01(\t\x12\r\n\x05owner\x18\x02 \x01(\t\x12\x34\n\x05state\x18\x03 \x01(\x0e\x32%.varve.v1.TransactionDescriptor.State\x12\x14\n\x0c\x62\x61se_version\x18\x04 \x01(\x04\x12\x13\n\x0b\x62\x61tch_count\x18\x05 \x01(\r\x12\x13\n\x0b\x62lock_count\x18\x06 \x01(\r\x12\x14\n\x0cstored_bytes\x18\x07 \x01(\x04\x12\x10\n\x08lease_ms\x18\x08 \x01(\r\x12\x1a\n\x12lease_remaining_ms\x18\t \x01(\r\x12\x14\n\x0cmin_sequence\x18\n \x01(\x04\x12(\n\x07receipt\x18\x0b \x01(\x0b\x32\x17.varve.v1.CommitReceipt\x12\x13\n\ncommit_key\x18\x8c\x01 \x01(\t\x12\x1a\n\x11\x63ommit_request_id\x18\x8d\x01 \x01(\t\"Q\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x08\n\x04OPEN\x10\x01\x12\r\n\tCOMMITTED\x10\x02\x12\x0b\n\x07\x41\x42ORTED\x10\x03\x12\x0b\n\x07\x45XPIRED\x10\x04\"Z\n\x0fTransactionPage\x12\x35\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x1f.varve.v1.TransactionDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"?\n\tBatchPage\x12 \n\x07\x62\x61tches\x18\x01 \x03(\x0b\x32\x0f.varve.v1.Batch\x12\x10\n\x08has_more\x18\x02 \x01(\x08\x42*\n\x14io.varve.protocol.v1B\x10TransactionProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -38,27 +38,27 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_STAGEBATCH']._serialized_start=150
   _globals['_STAGEBATCH']._serialized_end=244
   _globals['_BATCH']._serialized_start=246
-  _globals['_BATCH']._serialized_end=308
-  _globals['_RENEWTRANSACTION']._serialized_start=310
-  _globals['_RENEWTRANSACTION']._serialized_end=378
-  _globals['_ROLLBACKTRANSACTION']._serialized_start=380
-  _globals['_ROLLBACKTRANSACTION']._serialized_end=472
-  _globals['_RESUMETRANSACTION']._serialized_start=474
-  _globals['_RESUMETRANSACTION']._serialized_end=543
-  _globals['_ABORTTRANSACTION']._serialized_start=545
-  _globals['_ABORTTRANSACTION']._serialized_end=613
-  _globals['_GETTRANSACTION']._serialized_start=615
-  _globals['_GETTRANSACTION']._serialized_end=643
-  _globals['_LISTTRANSACTIONS']._serialized_start=645
-  _globals['_LISTTRANSACTIONS']._serialized_end=696
-  _globals['_LISTBATCHES']._serialized_start=698
-  _globals['_LISTBATCHES']._serialized_end=771
-  _globals['_TRANSACTIONDESCRIPTOR']._serialized_start=774
-  _globals['_TRANSACTIONDESCRIPTOR']._serialized_end=1206
-  _globals['_TRANSACTIONDESCRIPTOR_STATE']._serialized_start=1125
-  _globals['_TRANSACTIONDESCRIPTOR_STATE']._serialized_end=1206
-  _globals['_TRANSACTIONPAGE']._serialized_start=1208
-  _globals['_TRANSACTIONPAGE']._serialized_end=1298
-  _globals['_BATCHPAGE']._serialized_start=1300
-  _globals['_BATCHPAGE']._serialized_end=1363
+  _globals['_BATCH']._serialized_end=328
+  _globals['_RENEWTRANSACTION']._serialized_start=330
+  _globals['_RENEWTRANSACTION']._serialized_end=398
+  _globals['_ROLLBACKTRANSACTION']._serialized_start=400
+  _globals['_ROLLBACKTRANSACTION']._serialized_end=518
+  _globals['_RESUMETRANSACTION']._serialized_start=520
+  _globals['_RESUMETRANSACTION']._serialized_end=589
+  _globals['_ABORTTRANSACTION']._serialized_start=591
+  _globals['_ABORTTRANSACTION']._serialized_end=659
+  _globals['_GETTRANSACTION']._serialized_start=661
+  _globals['_GETTRANSACTION']._serialized_end=689
+  _globals['_LISTTRANSACTIONS']._serialized_start=691
+  _globals['_LISTTRANSACTIONS']._serialized_end=742
+  _globals['_LISTBATCHES']._serialized_start=744
+  _globals['_LISTBATCHES']._serialized_end=817
+  _globals['_TRANSACTIONDESCRIPTOR']._serialized_start=820
+  _globals['_TRANSACTIONDESCRIPTOR']._serialized_end=1252
+  _globals['_TRANSACTIONDESCRIPTOR_STATE']._serialized_start=1171
+  _globals['_TRANSACTIONDESCRIPTOR_STATE']._serialized_end=1252
+  _globals['_TRANSACTIONPAGE']._serialized_start=1254
+  _globals['_TRANSACTIONPAGE']._serialized_end=1344
+  _globals['_BATCHPAGE']._serialized_start=1346
+  _globals['_BATCHPAGE']._serialized_end=1409
 # @@protoc_insertion_point(module_scope)

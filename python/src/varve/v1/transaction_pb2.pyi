@@ -26,12 +26,14 @@ class StageBatch(_message.Message):
     def __init__(self, transaction: _Optional[_Union[_commit_pb2.TransactionHandle, _Mapping]] = ..., batch: _Optional[_Union[Batch, _Mapping]] = ...) -> None: ...
 
 class Batch(_message.Message):
-    __slots__ = ("index", "changes")
+    __slots__ = ("index", "changes", "writer_id")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
+    WRITER_ID_FIELD_NUMBER: _ClassVar[int]
     index: int
     changes: _containers.RepeatedCompositeFieldContainer[_commit_pb2.TableChange]
-    def __init__(self, index: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[_commit_pb2.TableChange, _Mapping]]] = ...) -> None: ...
+    writer_id: int
+    def __init__(self, index: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[_commit_pb2.TableChange, _Mapping]]] = ..., writer_id: _Optional[int] = ...) -> None: ...
 
 class RenewTransaction(_message.Message):
     __slots__ = ("transaction",)
@@ -40,12 +42,14 @@ class RenewTransaction(_message.Message):
     def __init__(self, transaction: _Optional[_Union[_commit_pb2.TransactionHandle, _Mapping]] = ...) -> None: ...
 
 class RollbackTransaction(_message.Message):
-    __slots__ = ("transaction", "batch_count")
+    __slots__ = ("transaction", "batch_count", "kept_writer_ids")
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     BATCH_COUNT_FIELD_NUMBER: _ClassVar[int]
+    KEPT_WRITER_IDS_FIELD_NUMBER: _ClassVar[int]
     transaction: _commit_pb2.TransactionHandle
     batch_count: int
-    def __init__(self, transaction: _Optional[_Union[_commit_pb2.TransactionHandle, _Mapping]] = ..., batch_count: _Optional[int] = ...) -> None: ...
+    kept_writer_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, transaction: _Optional[_Union[_commit_pb2.TransactionHandle, _Mapping]] = ..., batch_count: _Optional[int] = ..., kept_writer_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ResumeTransaction(_message.Message):
     __slots__ = ("transaction",)

@@ -15,6 +15,7 @@ import io.varve.protocol.v1.TransactionHandle;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /** Compresses and sends the batches that follow one savepoint, many at a time. A rollback replaces it. Thread-safe. */
 final class StagingPipeline {
@@ -23,6 +24,8 @@ final class StagingPipeline {
 
     private final Database database;
     private final JobState job;
+    private final long writerId;
+    private final Consumer<Batch> batchListener;
     private final AtomicReference<Response> status = new AtomicReference<>(Response.getDefaultInstance());
 
     // Guarded by this.
@@ -32,6 +35,13 @@ final class StagingPipeline {
     private CompletableFuture<Void> lastGrant = CompletableFuture.completedFuture(null);
 
     StagingPipeline(Database database, JobState job, Savepoint start) {
+        this(database, job, start, 0, batch -> {});
+    }
+
+    /** {@code batchListener} gets each answered batch without its data, in order, and before {@link #awaitBatches} completes. */
+    StagingPipeline(Database database, JobState job, Savepoint start, long writerId, Consumer<Batch> batchListener) {
+        this.writerId = writerId;
+        this.batchListener = batchListener;
         this.database = database;
         this.job = job;
         this.batchCount = start.getBatchCount();
@@ -66,7 +76,10 @@ final class StagingPipeline {
                     return Batch.getDefaultInstance();
                 })
                 .whenComplete((batch, error) -> shrinkReservation(reservedBytes, 0));
-        summary = summary.thenCombine(answered, Savepoint::withBatch);
+        summary = summary.thenCombine(answered, (earlier, batch) -> {
+            batchListener.accept(batch);
+            return earlier.withBatch(batch);
+        });
     }
 
     /** Completes when the client's staging budget covers every ended batch. */
@@ -109,8 +122,9 @@ final class StagingPipeline {
         }
         Request.Builder request = Request.newBuilder()
                 .setDatabase(database.getName())
-                .setStageBatch(
-                        StageBatch.newBuilder().setTransaction(handle).setBatch(blocks.encodeBatch(index, true)));
+                .setStageBatch(StageBatch.newBuilder()
+                        .setTransaction(handle)
+                        .setBatch(blocks.encodeBatch(index, true).toBuilder().setWriterId(writerId)));
         shrinkReservation(
                 reservedBytes,
                 Math.max(MIN_BATCH_COST_BYTES, request.getStageBatch().getSerializedSize()));

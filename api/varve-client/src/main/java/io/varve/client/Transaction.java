@@ -12,6 +12,7 @@ import io.varve.client.internal.staging.LeaseRenewer;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.Batch;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -19,6 +20,7 @@ import io.varve.protocol.v1.RollbackTransaction;
 import io.varve.protocol.v1.TransactionDescriptor;
 import io.varve.protocol.v1.TransactionHandle;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -281,8 +283,31 @@ public final class Transaction implements AutoCloseable {
 
     /** Does not wait for the batches in flight, because the rollback fences them. */
     CompletableFuture<Response> runRollback(CompositeOperation operation, Savepoint savepoint) {
-        RollbackTransaction.Builder rollback =
-                RollbackTransaction.newBuilder().setBatchCount(savepoint.getBatchCount());
+        return runRollback(
+                operation, RollbackTransaction.newBuilder().setBatchCount(savepoint.getBatchCount()), savepoint);
+    }
+
+    synchronized TransactionHandle getHandle() {
+        return handle;
+    }
+
+    /** Makes the journal hold only {@code batches}, which other writers have staged. They must be in the journal's order. */
+    void keepBatches(List<Batch> batches) {
+        RollbackTransaction.Builder rollback = RollbackTransaction.newBuilder()
+                .addAllKeptWriterIds(
+                        batches.stream().map(Batch::getWriterId).distinct().toList());
+        Savepoint summary = new Savepoint();
+        for (Batch batch : batches) {
+            summary = summary.withBatch(batch);
+        }
+        Savepoint remaining = summary;
+        startCall(operation -> runRollback(operation, rollback, remaining), response -> response)
+                .awaitResult();
+    }
+
+    /** {@code savepoint} describes the journal that remains after {@code rollback}. */
+    private CompletableFuture<Response> runRollback(
+            CompositeOperation operation, RollbackTransaction.Builder rollback, Savepoint savepoint) {
         StagingPipeline replacement = new StagingPipeline(database, job, savepoint);
         synchronized (this) {
             getOpenPipeline()

@@ -380,7 +380,7 @@ public final class RowCodec {
     }
 
     /** Data frames choose the widths of numbers and the units of times themselves, so there the values decide. */
-    private static boolean isConvertible(ColumnType source, ColumnType target) {
+    static boolean isConvertible(ColumnType source, ColumnType target) {
         return ArrowRows.isConvertible(source, target, (from, to) -> {
             if (from.getArrowType() instanceof ArrowType.Timestamp first
                     && to.getArrowType() instanceof ArrowType.Timestamp second) {

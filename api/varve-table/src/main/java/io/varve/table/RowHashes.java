@@ -14,9 +14,17 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 
 /** Hashes whole rows. Within one schema, a row has the same hash in every block. Not thread-safe. */
 final class RowHashes {
-    // A random seed prevents rows that are made to collide.
-    private final HashStream128 stream =
-            Hashing.xxh3_128(ThreadLocalRandom.current().nextLong()).hashStream();
+    private final HashStream128 stream;
+
+    /** A random seed prevents rows that are made to collide. */
+    RowHashes() {
+        this(ThreadLocalRandom.current().nextLong());
+    }
+
+    /** An idempotency key stores the hashes of a {@link DistributedAppend} forever, so those of one seed must not change. */
+    RowHashes(long seed) {
+        stream = Hashing.xxh3_128(seed).hashStream();
+    }
 
     /** Passes the hash and the index of each row of {@code block} at {@code indexes} to {@code consumer}. */
     void hashRows(RowBlock block, BitSet indexes, ObjIntConsumer<HashValue128> consumer) {
@@ -31,23 +39,27 @@ final class RowHashes {
         try (BufferAllocator allocator = MeteredAllocator.createAllocator(Long.MAX_VALUE);
                 VectorSchemaRoot rows =
                         block.readStoredRows(block.getTableSchema().columns(), allocator)) {
-            List<ArrowArray> columns = rows.getFieldVectors().stream()
-                    .filter(vector -> !(vector instanceof NullVector))
-                    .map(ArrowArray::ofVector)
-                    .toList();
-            indexes.stream().forEach(index -> {
-                WorkMeter.recordWork(0);
-                stream.reset();
-                for (ArrowArray column : columns) {
-                    // Another block may lack the column.
-                    if (!column.isNull(index)) {
-                        stream.putString(column.field().getName());
-                        putValue(column, index);
-                    }
-                }
-                consumer.accept(stream.get(), index);
-            });
+            hashRows(rows, indexes, consumer);
         }
+    }
+
+    void hashRows(VectorSchemaRoot rows, BitSet indexes, ObjIntConsumer<HashValue128> consumer) {
+        List<ArrowArray> columns = rows.getFieldVectors().stream()
+                .filter(vector -> !(vector instanceof NullVector))
+                .map(ArrowArray::ofVector)
+                .toList();
+        indexes.stream().forEach(index -> {
+            WorkMeter.recordWork(0);
+            stream.reset();
+            for (ArrowArray column : columns) {
+                // Another block may lack the column.
+                if (!column.isNull(index)) {
+                    stream.putString(column.field().getName());
+                    putValue(column, index);
+                }
+            }
+            consumer.accept(stream.get(), index);
+        });
     }
 
     private void putValue(ArrowArray array, int index) {

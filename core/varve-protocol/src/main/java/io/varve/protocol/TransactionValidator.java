@@ -34,6 +34,10 @@ final class TransactionValidator {
                 validateHandle(request.getRollbackTransaction().getTransaction());
                 checkLimit(
                         "batch_count", request.getRollbackTransaction().getBatchCount(), Limits.MAX_BLOCKS_PER_COMMIT);
+                checkLimit(
+                        "Count of kept_writer_ids",
+                        request.getRollbackTransaction().getKeptWriterIdsCount(),
+                        Limits.MAX_BLOCKS_PER_COMMIT);
             }
             case ABORT_TRANSACTION -> {
                 TransactionHandle handle = request.getAbortTransaction().getTransaction();

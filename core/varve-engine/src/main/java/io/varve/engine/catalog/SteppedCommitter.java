@@ -30,7 +30,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -56,6 +55,12 @@ public final class SteppedCommitter {
     private final Map<String, PreparedTable.Builder> tables = new HashMap<>();
     private final Map<String, Set<Long>> columnHashes = new HashMap<>();
 
+    /** The staged batches of a commit, whose count the caller has checked. */
+    public interface Journal {
+        /** Returns the batches of {@code writerId} from {@code firstIndex} on, and then those of all later writers. */
+        Iterator<JournalEntry> scanEntries(long writerId, int firstIndex);
+    }
+
     private SteppedCommitter(Decision decision, Request request, long journalRevision) {
         this.decision = decision;
         this.request = request;
@@ -76,10 +81,8 @@ public final class SteppedCommitter {
      * Runs the next step of {@code request}, and throws {@link IncompleteCommitException} unless that is the last.
      *
      * @param journalRevision changes whenever a batch leaves the journal
-     * @param journal returns the journal's entries from a batch index on
      */
-    public static Response decideCommit(
-            Decision decision, Request request, long journalRevision, IntFunction<Iterator<JournalEntry>> journal) {
+    public static Response decideCommit(Decision decision, Request request, long journalRevision, Journal journal) {
         return new SteppedCommitter(decision, request, journalRevision).runStep(journal);
     }
 
@@ -97,7 +100,7 @@ public final class SteppedCommitter {
         return blockCount > MAX_SINGLE_STEP_BLOCK_COUNT;
     }
 
-    private Response runStep(IntFunction<Iterator<JournalEntry>> journal) {
+    private Response runStep(Journal journal) {
         if (!prepared.getIsJournalVerified()) {
             writeJournal(journal);
             if (request.getCommit().getChangesList().stream().anyMatch(SteppedCommitter::marksStagedBlock)) {
@@ -200,22 +203,27 @@ public final class SteppedCommitter {
         }
     }
 
-    private void writeJournal(IntFunction<Iterator<JournalEntry>> journal) {
+    private void writeJournal(Journal journal) {
         for (TableChange change : request.getCommit().getChangesList()) {
             if (change.hasFormatCheck()) {
                 columnHashes.put(
                         change.getTable(), Set.copyOf(change.getFormatCheck().getColumnHashesList()));
             }
         }
-        Iterator<JournalEntry> entries = journal.apply(prepared.getNextBatchIndex());
+        Iterator<JournalEntry> entries = journal.scanEntries(
+                prepared.getWriterId(), prepared.getNextBatchIndex() - prepared.getWriterStartIndex());
         for (int index = prepared.getNextBatchIndex();
                 index < request.getCommit().getBatchCount();
                 index++) {
             prepared.setNextBatchIndex(index);
             endStepIfFull();
             JournalEntry entry = entries.hasNext() ? entries.next() : null;
-            if (entry == null || entry.getBatch().getIndex() != index) {
-                throw newMismatch("lacks batch " + index);
+            if (entry != null && entry.getBatch().getWriterId() != prepared.getWriterId()) {
+                prepared.setWriterId(entry.getBatch().getWriterId()).setWriterStartIndex(index);
+            }
+            int expectedIndex = index - prepared.getWriterStartIndex();
+            if (entry == null || entry.getBatch().getIndex() != expectedIndex) {
+                throw newMismatch("lacks batch " + expectedIndex);
             }
             writeStagedBlocks(entry);
         }

@@ -187,6 +187,9 @@ public final class RequestDigests {
             StageBatch stage = request.getStageBatch();
             stream.putByteArray(stage.getTransaction().toByteArray())
                     .putInt(stage.getBatch().getIndex());
+            if (stage.getBatch().getWriterId() != 0) {
+                stream.putLong(stage.getBatch().getWriterId());
+            }
         } else {
             stream.putByteArray(clearObservations(request.toBuilder())
                     .clearRunStart()

@@ -16,13 +16,15 @@ public final class JournalRecords {
     private JournalRecords() {}
 
     public static BatchRecord toRecord(Batch message) {
-        BatchRecord.Builder builder = BatchRecord.newBuilder().setIndex(message.getIndex());
+        BatchRecord.Builder builder =
+                BatchRecord.newBuilder().setWriterId(message.getWriterId()).setIndex(message.getIndex());
         message.getChangesList().forEach(item -> builder.addChanges(toRecord(item)));
         return builder.build();
     }
 
     public static Batch toMessage(BatchRecord record) {
-        Batch.Builder builder = Batch.newBuilder().setIndex(record.getIndex());
+        Batch.Builder builder =
+                Batch.newBuilder().setWriterId(record.getWriterId()).setIndex(record.getIndex());
         record.getChangesList().forEach(item -> builder.addChanges(toMessage(item)));
         return builder.build();
     }

@@ -19,6 +19,7 @@ import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.TransactionDescriptor;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 
 /** The staged batches of transactions. An entry holds the only reference to its objects until the commit. */
 public final class Journals {
@@ -26,13 +27,18 @@ public final class Journals {
 
     private Journals() {}
 
-    static Iterator<JournalEntry> scanEntries(IndexView view, TransactionKey key, int firstIndex) {
-        return ENTRIES.scanValues(view, key.encodeBatchKey(firstIndex), Keys.getPrefixEnd(key.encodeKey()));
+    static Iterator<JournalEntry> scanEntries(IndexView view, TransactionKey key) {
+        return scanEntries(view, key, 0, 0);
+    }
+
+    /** Returns the batches of {@code writerId} from {@code firstIndex} on, and then those of all later writers. */
+    static Iterator<JournalEntry> scanEntries(IndexView view, TransactionKey key, long writerId, int firstIndex) {
+        return ENTRIES.scanValues(view, key.encodeBatchKey(writerId, firstIndex), Keys.getPrefixEnd(key.encodeKey()));
     }
 
     /** Adds {@code entry}, at a cost that does not depend on the journal's length. */
     static void addEntry(Decision decision, TransactionState transaction, JournalEntry entry) {
-        byte[] key = transaction.key.encodeBatchKey(entry.getBatch().getIndex());
+        byte[] key = transaction.key.encodeBatchKey(entry.getBatch());
         if (decision.getView().get(Family.JOURNALS, key) != null) {
             throw transaction.newRefusal(
                     FailureCode.JOURNAL_MISMATCH,
@@ -48,20 +54,20 @@ public final class Journals {
         ENTRIES.put(decision.getBatch(), key, entry);
     }
 
-    /** Removes the batches of an open transaction from {@code firstIndex} on. */
-    static void truncateJournal(Decision decision, TransactionState transaction, int firstIndex) {
-        scanEntries(decision.getView(), transaction.key, firstIndex).forEachRemaining(entry -> {
-            deleteEntry(decision, transaction, entry);
-            addToTotals(transaction, entry, -1);
+    /** Removes the batches of an open transaction from the owner's {@code firstIndex} on, except those of {@code keptWriterIds}. */
+    static void truncateJournal(
+            Decision decision, TransactionState transaction, int firstIndex, Set<Long> keptWriterIds) {
+        scanEntries(decision.getView(), transaction.key, 0, firstIndex).forEachRemaining(entry -> {
+            if (!keptWriterIds.contains(entry.getBatch().getWriterId())) {
+                deleteEntry(decision, transaction, entry);
+                addToTotals(transaction, entry, -1);
+            }
         });
     }
 
     /** Deletes {@code entry}, and releases its objects unless the commit transferred them to a version (R13). */
     static void deleteEntry(Decision decision, TransactionState transaction, JournalEntry entry) {
-        decision.getBatch()
-                .delete(
-                        Family.JOURNALS,
-                        transaction.key.encodeBatchKey(entry.getBatch().getIndex()));
+        decision.getBatch().delete(Family.JOURNALS, transaction.key.encodeBatchKey(entry.getBatch()));
         if (transaction.descriptor.getState() != TransactionDescriptor.State.COMMITTED) {
             entry.getUploadsList().forEach(upload -> BlockRegistry.releaseObject(decision, upload.getObject()));
         }

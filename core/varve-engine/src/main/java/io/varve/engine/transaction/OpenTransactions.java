@@ -79,10 +79,8 @@ public final class OpenTransactions {
                     Keys.decodeName(cursor.getKey(), 0), TransactionState.OPEN.parseValue(cursor.getValue()));
             batch.delete(Family.OPEN_TRANSACTIONS, cursor.getKey());
             batch.delete(Family.TRANSACTION_TIMERS, transaction.key.encodeTimerKey(transaction.entry.getTimerMs()));
-            Journals.scanEntries(view, transaction.key, 0).forEachRemaining(entry -> {
-                batch.delete(
-                        Family.JOURNALS,
-                        transaction.key.encodeBatchKey(entry.getBatch().getIndex()));
+            Journals.scanEntries(view, transaction.key).forEachRemaining(entry -> {
+                batch.delete(Family.JOURNALS, transaction.key.encodeBatchKey(entry.getBatch()));
                 entry.getUploadsList().forEach(upload -> batch.delete(Family.OBJECTS, Keys.encode(upload.getObject())));
             });
         }

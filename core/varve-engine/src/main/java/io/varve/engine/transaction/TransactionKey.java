@@ -1,5 +1,6 @@
 package io.varve.engine.transaction;
 
+import io.varve.engine.format.BatchRecord;
 import io.varve.engine.state.Keys;
 
 /** Names a transaction within its shard. */
@@ -13,8 +14,18 @@ record TransactionKey(String database, String id) {
         return Keys.append(Keys.encode(database), id);
     }
 
-    byte[] encodeBatchKey(int batchIndex) {
-        return Keys.append(encodeKey(), batchIndex);
+    byte[] encodeBatchKey(BatchRecord batch) {
+        return encodeBatchKey(batch.getWriterId(), batch.getIndex());
+    }
+
+    /** The owner has the writer id 0. The keys of other writers follow all of its keys. */
+    byte[] encodeBatchKey(long writerId, int batchIndex) {
+        return Keys.append(writerId == 0 ? encodeKey() : Keys.append(encodeWritersPrefix(), writerId), batchIndex);
+    }
+
+    /** No batch index reaches this value. */
+    byte[] encodeWritersPrefix() {
+        return Keys.append(encodeKey(), Integer.MAX_VALUE);
     }
 
     byte[] encodeTimerKey(long dueMillis) {

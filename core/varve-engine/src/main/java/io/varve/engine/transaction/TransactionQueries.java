@@ -57,8 +57,8 @@ public final class TransactionQueries {
         PageScan scan = new PageScan(
                 query,
                 Family.JOURNALS,
-                key.encodeBatchKey(list.getFirstIndex()),
-                Keys.getPrefixEnd(key.encodeKey()),
+                key.encodeBatchKey(0, list.getFirstIndex()),
+                key.encodeWritersPrefix(),
                 list.getLimit());
         BatchPage.Builder page = BatchPage.newBuilder();
         while (scan.next()) {

@@ -131,7 +131,7 @@ public final class TransactionTimers {
         }
 
         private void cleanUpTransaction(TransactionState transaction) {
-            Iterator<JournalEntry> entries = Journals.scanEntries(view, transaction.key, 0);
+            Iterator<JournalEntry> entries = Journals.scanEntries(view, transaction.key);
             while (entries.hasNext()) {
                 if (journalBytes >= decision.getStepBytes()) {
                     deferTimer();

@@ -26,6 +26,7 @@ import io.varve.protocol.v1.StageBatch;
 import io.varve.protocol.v1.TransactionDescriptor;
 import io.varve.protocol.v1.TransactionHandle;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Decides the mutations of transactions. Each is a record in the one log, so exactly one order exists (R13). */
 public final class Transactions {
@@ -80,7 +81,10 @@ public final class Transactions {
         TransactionState transaction = loadTransaction(decision, request, handle);
         transaction.requireUnfenced(handle);
         Journals.truncateJournal(
-                decision, transaction, request.getRollbackTransaction().getBatchCount());
+                decision,
+                transaction,
+                request.getRollbackTransaction().getBatchCount(),
+                Set.copyOf(request.getRollbackTransaction().getKeptWriterIdsList()));
         transaction.descriptor.setMinSequence(handle.getSequence() + 1L);
         return renewLease(decision, transaction);
     }
@@ -153,7 +157,8 @@ public final class Transactions {
                 decision,
                 request,
                 transaction.descriptor.getMinSequence(),
-                firstIndex -> Journals.scanEntries(decision.getView(), transaction.key, firstIndex));
+                (writerId, firstIndex) ->
+                        Journals.scanEntries(decision.getView(), transaction.key, writerId, firstIndex));
         transaction.descriptor.setReceipt(response.getReceipt());
         transaction.entry.setContentDigest(RequestDigests.digestContent(request));
         UndoneCommits.findChangedTables(request, response.getReceipt()).ifPresent(transaction.entry::setChangedTables);

@@ -10,6 +10,7 @@ import io.varve.protocol.v1.BeginTransaction;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.ListBatches;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RollbackTransaction;
@@ -49,6 +50,69 @@ class TransactionTest {
 
         leader.execute(transaction.newCommit(3, "a", "b", "c"));
         assertThat(leader.readTable(1)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void rollbackKeepsOnlyTheNamedWritersAndFencesAll() {
+        stageAsWriter(-1, 0, "d");
+        stageAsWriter(7, 1, "c");
+        stageAsWriter(5, 0, "discarded");
+        stageAsWriter(7, 0, "b");
+        transaction.stageBatch(leader, 0, "a");
+        Request.Builder delayed = leader.uploadBlocks(newWriterStage(7, 2, "delayed"));
+        assertFailure(stageAsWriter(7, 0, "repeated"), FailureCode.JOURNAL_MISMATCH);
+        assertThat(leader.execute(fixture.newRequest()
+                                .setListBatches(ListBatches.newBuilder().setTransactionId(transaction.handle.getId())))
+                        .getBatchPage()
+                        .getBatchesCount())
+                .isEqualTo(1);
+
+        leader.execute(fixture.newRequest()
+                .setRollbackTransaction(RollbackTransaction.newBuilder()
+                        .setTransaction(transaction.handle)
+                        .setBatchCount(1)
+                        .addAllKeptWriterIds(List.of(7L, -1L))));
+        assertFailure(leader.execute(delayed), FailureCode.TRANSACTION_FENCED);
+        transaction.handle.setSequence(1);
+        leader.execute(transaction.newCommit(4, "a", "b", "c", "d"));
+
+        assertThat(leader.readTable(1)).containsExactly("a", "b", "c", "d");
+        environment.runFor(Duration.ofMinutes(4));
+        assertThat(fixture.listKeys("data/")).hasSize(4);
+        assertThat(environment
+                        .await(Fsck.checkStore(fixture.store, environment))
+                        .findings())
+                .isEmpty();
+    }
+
+    @Test
+    void commitRefusesAGapOrASurplusOfAnotherWriter() {
+        stageAsWriter(1, 0, "a");
+        stageAsWriter(2, 1, "c");
+        assertMismatch(1, "a");
+        assertMismatch(2, "a", "c");
+    }
+
+    @Test
+    void commitOfManyWritersContinuesInTheNextStep() {
+        for (int batch = 0; batch < 12; batch++) {
+            stageAsWriter(1 + batch / 3, batch % 3, createBlocks(1000 * batch, 1000 * (batch + 1)));
+        }
+        leader.execute(transaction.newCommit(12, createBlocks(0, 12_000)));
+        assertThat(leader.listHashes(1))
+                .isEqualTo(Stream.of(createBlocks(0, 12_000))
+                        .map(block -> BlockCodec.hashContent(block.getBytes(StandardCharsets.UTF_8)))
+                        .toList());
+    }
+
+    private Request.Builder newWriterStage(long writerId, int index, String... blocks) {
+        Request.Builder request = transaction.newStage(index, blocks);
+        request.getStageBatchBuilder().getBatchBuilder().setWriterId(writerId);
+        return request;
+    }
+
+    private Response stageAsWriter(long writerId, int index, String... blocks) {
+        return leader.execute(leader.uploadBlocks(newWriterStage(writerId, index, blocks)));
     }
 
     @Test

@@ -87,7 +87,7 @@ class BackupJournalMemoryTest {
             TransactionState.OPEN.put(batch, key.encodeKey(), entry.build());
             for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
                 journal.getBatchBuilder().setIndex(batchIndex);
-                Journals.ENTRIES.put(batch, key.encodeBatchKey(batchIndex), journal.build());
+                Journals.ENTRIES.put(batch, key.encodeBatchKey(0, batchIndex), journal.build());
             }
             index.applyBatch(batch);
         }
