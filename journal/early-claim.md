@@ -30,7 +30,8 @@ That end is a durable release or a published end, and neither ever changes. So e
 - **S16.** A root with a claim counts as a revision of the claimed epoch, so two claims on copies of one root differ. No mutation is decided before the record names it.
 - **Deletion.** A claim names its stream (S7), and a leader that asks whether it has a successor counts a claim as one (R14).
 
-`concurrent-takeover.pml` has two candidates, a reader, releases, checkpoints, trimming, single copies in a zone and one restored root. Its three configurations have 4.7, 4.5 and 26.9 million states, and all 11 mutations are detected.
+`concurrent-takeover.pml` has two candidates, a reader, releases, checkpoints, trimming, single copies in a zone and one restored root. Three configurations have 4.7, 4.5 and 26.9 million states.
+Two more, of 2.6 and 33.7 million, have a final checkpoint that covers the release. All 12 mutations are detected.
 Two candidates and a reader are checked only without zones and restores. Its first counterexample was an error of the model that the code must also avoid: a release is not durable if an earlier slot has only one copy.
 
 ## Cost

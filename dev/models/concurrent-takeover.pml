@@ -6,12 +6,16 @@
  * claims the root at any time before or after it finds the end, by a release or by a seal. The first successor writes a checkpoint,
  * after which stream 0 is trimmed to its end. A read-only reader walks once.
  *
+ * With IS_STOPPING, the old leader writes a release, and its checkpoint is the final one, which covers that release.
+ *
  * With IS_ZONAL, a slot of stream 0 can have a single copy, which each candidate includes or not. zonal-stream.pml has the loss of
  * a zone. With RESTORES_ROOT, the store gets any earlier copy of the root once. Lost segments and liveness are not modelled.
  *
- * Configuration: -DCANDIDATE_COUNT=2 -DHAS_READER=0 -DIS_ZONAL=1 -DRESTORES_ROOT=1
- * Configuration: -DCANDIDATE_COUNT=1 -DHAS_READER=1 -DIS_ZONAL=1 -DRESTORES_ROOT=1
- * Configuration: -DCANDIDATE_COUNT=2 -DHAS_READER=1 -DIS_ZONAL=0 -DRESTORES_ROOT=0
+ * Configuration: -DCANDIDATE_COUNT=1 -DHAS_READER=1 -DIS_ZONAL=1 -DRESTORES_ROOT=1 -DIS_STOPPING=1
+ * Configuration: -DCANDIDATE_COUNT=2 -DHAS_READER=0 -DIS_ZONAL=1 -DRESTORES_ROOT=1 -DIS_STOPPING=0
+ * Configuration: -DCANDIDATE_COUNT=1 -DHAS_READER=1 -DIS_ZONAL=1 -DRESTORES_ROOT=1 -DIS_STOPPING=0
+ * Configuration: -DCANDIDATE_COUNT=2 -DHAS_READER=1 -DIS_ZONAL=0 -DRESTORES_ROOT=0 -DIS_STOPPING=0
+ * Configuration: -DCANDIDATE_COUNT=2 -DHAS_READER=1 -DIS_ZONAL=0 -DRESTORES_ROOT=0 -DIS_STOPPING=1
  */
 
 #define MUTATED(name) (MUTATION == name)
@@ -19,6 +23,7 @@ mtype = {
   NO_MUTATION,
   START_PRECEDES_PUBLISHED_END, START_PRECEDES_DURABLE_RELEASE, START_PRECEDES_RECORD, RECORD_PRECEDES_CLAIM,
   RECORD_IGNORES_LINEAGE, CANDIDATE_REPLACES_CLAIM, CANDIDATE_SEALS_ONLY_LAST_STREAM, CHECKPOINT_REPLACES_CLAIM,
+  CLAIM_IGNORES_COVERED_RELEASE,
   READER_IGNORES_PUBLISHED_END, READER_IGNORES_RELEASE, READER_SKIPS_UNDER_OLD_ROOT
 };
 mtype:content = { EMPTY, SINGLE_COPY, SEGMENT, SEAL, SEALED_SINGLE_COPY };
@@ -50,6 +55,9 @@ byte base_log[3];
 #define INITIAL_ROOT (OPEN << 4)
 byte root = INITIAL_ROOT, root_copy = INITIAL_ROOT;
 
+/* A walk ignores the sections that its root's checkpoint covers, so it cannot find such a release. */
+#define COVERS_RELEASE(root) (IS_STOPPING && ((root) & OLD_CHECKPOINT))
+
 /* The revision record names an epoch by its stream, and whether its checkpoint is included. */
 byte recorded_stream;
 bool has_recorded_checkpoint;
@@ -78,8 +86,8 @@ active proctype OldLeader() {
   bool has_checkpoint, is_recorded;
   atomic {
     if
-    :: shard_slots = 3; release_slot = OPEN
-    :: shard_slots = 2; release_slot = OPEN
+    :: !IS_STOPPING -> shard_slots = 3; release_slot = OPEN
+    :: !IS_STOPPING -> shard_slots = 2; release_slot = OPEN
     :: shard_slots = 1; release_slot = 1
     :: shard_slots = 0; release_slot = 0
     fi;
@@ -97,13 +105,15 @@ end:
   do
   WRITE_SEGMENT(0) WRITE_SEGMENT(1)
   :: d_step { durable_count < 2 && (written_slots >> durable_count & 1) -> durable_count++; check_result(OLD_LOG(durable_count), 0) }
-  :: d_step { durable_count > 0 && OLD_LOG(1) && !has_checkpoint && (root == INITIAL_ROOT || MUTATED(CHECKPOINT_REPLACES_CLAIM)) ->
+  :: d_step { (IS_STOPPING -> durable_count > release_slot : durable_count > 0 && OLD_LOG(1)) && !has_checkpoint &&
+         (root == INITIAL_ROOT || MUTATED(CHECKPOINT_REPLACES_CLAIM)) ->
        root = INITIAL_ROOT | OLD_CHECKPOINT; has_checkpoint = true }
   :: d_step { has_checkpoint && !is_recorded && recorded_stream == 0 -> has_recorded_checkpoint = true; is_recorded = true }
   :: d_step { durable_count > 0 && (is_recorded || (OLD_LOG(1) == 0 && release_slot != 0)) && end_slot[0] == OPEN && trim_slot == 0 ->
        trim_slot = 1 }
-  /* S5: a recorded checkpoint of the successor covers the release. */
-  :: d_step { recorded_stream != 0 && has_recorded_checkpoint && end_slot[0] == OPEN && trim_slot < durable_count ->
+  /* S5: a recorded checkpoint covers the release. */
+  :: d_step { ((recorded_stream != 0 && has_recorded_checkpoint) || (is_recorded && IS_STOPPING)) &&
+         end_slot[0] == OPEN && trim_slot < durable_count ->
        trim_slot = durable_count }
   /* S6: it has not sent a release, and its record has no end. */
   :: d_step { release_slot == OPEN && end_slot[0] == OPEN -> assert(observed_log < COMMIT(1)) }
@@ -126,7 +136,7 @@ end:
 
 proctype Candidate(byte self) {
   byte known_root, own_root, slot, old_end = OPEN, previous_end = OPEN;
-  bool is_sealed, is_recorded, is_written, is_acknowledged;
+  bool is_sealed, knows_release, is_recorded, is_written, is_acknowledged;
   /* A candidate that loses its swap starts again, as one that starts later does. */
   d_step {
     known_root = root;
@@ -140,7 +150,10 @@ end:
   do
   /* The search for the end of the old epoch. S9: a release after an included single copy is not durable. */
   :: d_step { old_end == OPEN && !is_sealed && old_slots[slot] == SEGMENT ->
-       old_end = (slot == release_slot && (old_slots[0] == SEGMENT || trim_slot > 0) -> slot + 1 : OPEN); slot++ }
+       old_end = (slot == release_slot && (old_slots[0] == SEGMENT || trim_slot > 0) && !COVERS_RELEASE(known_root) -> slot + 1 : OPEN);
+       knows_release = IS_STOPPING && old_end != OPEN && own_root == 0; slot++ }
+  /* It remembers a release when it reads a later root that covers it. */
+  :: d_step { knows_release && known_root == INITIAL_ROOT && COVERS_RELEASE(root) -> known_root = root }
   :: d_step { old_end == OPEN && !is_sealed && old_slots[slot] != SEGMENT ->
        old_slots[slot] = (old_slots[slot] == EMPTY || old_slots[slot] == SEAL -> SEAL : SEALED_SINGLE_COPY); is_sealed = true }
   :: d_step { old_end == OPEN && is_sealed && old_slots[slot] == SEALED_SINGLE_COPY -> slot++; is_sealed = false }
@@ -165,7 +178,11 @@ end:
   /* S19: a root has at most one claim. It has the end of the old epoch if that is known. */
   :: d_step { own_root == 0 && (PREVIOUS == 0 || old_end != OPEN) &&
          (root == known_root || (MUTATED(CANDIDATE_REPLACES_CLAIM) && (root & ~15) == known_root)) ->
-       own_root = WITH_OLD_END(known_root, old_end) | (PREVIOUS == 0 -> self : self << 2); root = own_root }
+       own_root = WITH_OLD_END(known_root, old_end) | (PREVIOUS == 0 -> self : self << 2); root = own_root; knows_release = false }
+  /* S19: a delayed request for a claim omits the end of a known release, unless the checkpoint covers that release. */
+  :: d_step { knows_release && PREVIOUS == 0 && root == known_root &&
+         (!COVERS_RELEASE(known_root) || MUTATED(CLAIM_IGNORES_COVERED_RELEASE)) ->
+       own_root = known_root | self; root = own_root; knows_release = false }
   :: d_step { own_root != 0 && !is_recorded && (MAY_RECORD(own_root) || MUTATED(RECORD_IGNORES_LINEAGE)) ->
        recorded_stream = self; has_recorded_checkpoint = false; is_recorded = true }
   :: d_step { own_root == 0 && MAY_RECORD(known_root) && MUTATED(RECORD_PRECEDES_CLAIM) -> recorded_stream = self }
@@ -217,7 +234,7 @@ read_root:
   /* S10: below a published end, any copy is valid. */
   :: d_step { slot < old_end && (old_slots[slot] == SEGMENT || (old_end != OPEN && old_slots[slot] == SEALED_SINGLE_COPY)) ->
        log = log | (shard_slots & 1 << slot);
-       old_end = (slot == release_slot && !MUTATED(READER_IGNORES_RELEASE) -> slot + 1 : old_end);
+       old_end = (slot == release_slot && !COVERS_RELEASE(known_root) && !MUTATED(READER_IGNORES_RELEASE) -> slot + 1 : old_end);
        slot++ }
   :: slot < old_end && old_slots[slot] != SEGMENT && (old_end == OPEN || old_slots[slot] != SEALED_SINGLE_COPY) ->
      atomic {

@@ -19,3 +19,6 @@ A process that does not know the release cannot learn it under that root, so it 
 ## Test
 
 `EarlyClaimTest.readerFollowsLateClaimAfterFinalCheckpointHasCoveredRelease`.
+
+`concurrent-takeover.pml` missed the bug for three reasons: no checkpoint of the old leader covered its release, a candidate kept no knowledge from an earlier root, and a claim always stored an end that was known.
+With `IS_STOPPING` it has all three, and the mutation `CLAIM_IGNORES_COVERED_RELEASE` is the unfixed rule. One search with both kinds of checkpoint exceeded 4 GB, so they are separate configurations.
