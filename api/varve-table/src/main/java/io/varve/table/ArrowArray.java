@@ -17,7 +17,7 @@ import org.apache.arrow.vector.types.pojo.Field;
  *
  * @param buffers the validity bitmap, and then the offsets and the values if the type has them; all little-endian
  */
-record ArrowArray(Field field, int length, int nullCount, List<ByteBuffer> buffers, List<ArrowArray> children) {
+public record ArrowArray(Field field, int length, int nullCount, List<ByteBuffer> buffers, List<ArrowArray> children) {
     /** Receives the indexes from {@code start} to before {@code end}. */
     interface RangeConsumer {
         void acceptRange(int start, int end);
@@ -58,16 +58,16 @@ record ArrowArray(Field field, int length, int nullCount, List<ByteBuffer> buffe
         return buffers.size() == 3;
     }
 
-    boolean isNull(int index) {
+    public boolean isNull(int index) {
         return nullCount > 0 && (buffers.get(0).get(index >> 3) & (1 << (index & 7))) == 0;
     }
 
-    ByteBuffer getValues() {
+    public ByteBuffer getValues() {
         return buffers.get(buffers.size() - 1);
     }
 
     /** Returns where the value at {@code index} starts in the bytes of a string array or in the children of a nested one. */
-    int getOffset(int index) {
+    public int getOffset(int index) {
         if (buffers.size() > 1) {
             return buffers.get(1).getInt(4 * index);
         }

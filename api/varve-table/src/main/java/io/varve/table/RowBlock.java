@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -66,8 +67,8 @@ public final class RowBlock {
         return rowCount;
     }
 
-    /** Returns the stored indexes of the rows. */
-    BitSet getStoredIndexes() {
+    /** Returns the index of each row among the block's stored rows, which include the marked ones. */
+    public BitSet getStoredIndexes() {
         BitSet indexes = (BitSet) omittedRows.clone();
         indexes.flip(0, statistics.rowCount());
         return indexes;
@@ -103,6 +104,49 @@ public final class RowBlock {
         return decodeRows(columns, allocator, column -> true);
     }
 
+    /**
+     * Passes the stored rows of {@code columns} to {@code reader}, which must use only those of {@link #getStoredIndexes}. This serves an
+     * engine with its own memory format: unlike {@link #readRows}, it copies only a column that needs a conversion.
+     *
+     * @param reader gets an array for each column, or empty if the block lacks it. The arrays are valid only during the call
+     */
+    public <T> T readArrays(
+            List<Column> columns, BufferAllocator allocator, Function<List<Optional<ArrowArray>>, T> reader) {
+        checkColumns(columns);
+        if (columns.isEmpty()) {
+            return reader.apply(List.of());
+        }
+        List<FieldVector> converted = new ArrayList<>();
+        try {
+            return readContent(
+                    block -> columns.stream()
+                            .map(column -> findStoredColumn(schema, block, column)
+                                    .map(stored -> viewColumn(block, stored, column, allocator, converted)))
+                            .toList(),
+                    reader);
+        } finally {
+            converted.forEach(FieldVector::close);
+        }
+    }
+
+    /** Adds the vector to {@code converted} if the result is a view of one. */
+    private ArrowArray viewColumn(
+            ArrowBlock block, Column stored, Column column, BufferAllocator allocator, List<FieldVector> converted) {
+        ArrowArray array = requireNonNull(block.getColumns().get(stored.name()));
+        if (stored.type().equals(column.type()) && !ArrowTypes.holdsSqlText(array.field(), stored.type())) {
+            ArrayValidator.checkColumn(array, stored.type());
+            return array;
+        }
+        FieldVector vector = ArrowRows.createRows(
+                        List.of(column),
+                        array.length(),
+                        allocator,
+                        (target, index) -> readColumn(schema, block, column, target, new BitSet()))
+                .getVector(0);
+        converted.add(vector);
+        return ArrowArray.ofVector(vector);
+    }
+
     /** Waits for the fetch, and returns false if it ended early because no row matches the scan's filter. */
     boolean mayMatchFilter() {
         return source.mayMatchFilter();
@@ -113,8 +157,7 @@ public final class RowBlock {
         source.awaitFetch();
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
-    private VectorSchemaRoot decodeRows(List<Column> columns, BufferAllocator allocator, Predicate<Column> mayOmit) {
+    private void checkColumns(List<Column> columns) {
         for (Column requested : columns) {
             Column column = schema.resolveName(requested);
             checkArgument(
@@ -133,26 +176,41 @@ public final class RowBlock {
                     type,
                     column.type());
         }
+    }
+
+    private VectorSchemaRoot decodeRows(List<Column> columns, BufferAllocator allocator, Predicate<Column> mayOmit) {
+        checkColumns(columns);
         if (columns.isEmpty()) {
             return new VectorSchemaRoot(List.of(), List.of(), getRowCount());
         }
+        return readContent(
+                block -> readColumns(
+                        block,
+                        columns,
+                        allocator,
+                        column -> mayOmit.test(column)
+                                && findStoredColumn(schema, block, column).isEmpty()),
+                Function.identity());
+    }
+
+    /** Applies {@code decoder} and then {@code reader} while the content is valid. Only a failure of the first is the block's fault. */
+    @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
+    private <D, T> T readContent(Function<ArrowBlock, D> decoder, Function<D, T> reader) {
+        ByteBuffer content;
+        D decoded;
         try {
-            ByteBuffer content = source.acquireContent();
+            content = source.acquireContent();
             WorkMeter.reserveBytes(content.limit());
             ArrowBlock block = ArrowBlock.parseContent(content.array(), content.limit());
             statistics.checkRowCount(block);
-            VectorSchemaRoot rows = readColumns(
-                    block,
-                    columns,
-                    allocator,
-                    column -> mayOmit.test(column)
-                            && findStoredColumn(schema, block, column).isEmpty());
-            WorkMeter.releaseBytes(content.limit());
-            BufferPool.releaseBuffer(content.array());
-            return rows;
+            decoded = decoder.apply(block);
         } catch (IllegalArgumentException | InexactValueException e) {
             throw describeInvalidBlock(table, getInfo(), e);
         }
+        T result = reader.apply(decoded);
+        WorkMeter.releaseBytes(content.limit());
+        BufferPool.releaseBuffer(content.array());
+        return result;
     }
 
     private VectorSchemaRoot readColumns(

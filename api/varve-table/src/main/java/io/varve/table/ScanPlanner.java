@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.varve.client.BlockInfo;
 import io.varve.protocol.v1.KeyFilter;
 import java.util.Iterator;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class ScanPlanner {
+    /** A growing split has this fraction of the bytes before it, so the last one prolongs a scan by little. */
+    private static final int SPLIT_GROWTH_DIVISOR = 64;
+
     private final TableSnapshot table;
     private final KeyFilter filter;
     private final KeyMatcher matcher;
@@ -31,27 +35,38 @@ public final class ScanPlanner {
 
     /** Returns splits of about {@code targetBytes} stored bytes in block order, while the listing streams. */
     public Iterable<ScanSplit> planSplits(long targetBytes) {
-        checkArgument(targetBytes > 0, "targetBytes is %s; expected at least 1", targetBytes);
+        return planSplits(targetBytes, targetBytes);
+    }
+
+    /**
+     * Like {@link #planSplits(long)}, with splits that grow from {@code minBytes} to {@code maxBytes}. So a small table occupies many
+     * workers, and a large one needs few splits, although its size is unknown until the listing ends.
+     */
+    public Iterable<ScanSplit> planSplits(long minBytes, long maxBytes) {
+        checkArgument(minBytes > 0, "The split size is %s bytes; expected at least 1", minBytes);
+        checkArgument(maxBytes >= minBytes, "maxBytes is %s; expected at least %s", maxBytes, minBytes);
+        // The bounds have been applied, so a worker needs the filter only to probe a block's rows.
+        KeyFilter probeFilter = matcher.isSelective() ? filter : KeyFilter.getDefaultInstance();
         return () -> new AbstractIterator<>() {
             private final Iterator<BlockInfo> blocks = listBlocks().iterator();
+            private long plannedBytes;
 
             @Override
             protected @Nullable ScanSplit computeNext() {
-                // The bounds have been applied, so a worker needs the filter only to probe a block's rows.
-                return blocks.hasNext()
-                        ? ScanSplit.takeBlocks(
-                                table,
-                                matcher.isSelective() ? filter : KeyFilter.getDefaultInstance(),
-                                blocks,
-                                targetBytes)
-                        : endOfData();
+                if (!blocks.hasNext()) {
+                    return endOfData();
+                }
+                long targetBytes = Longs.constrainToRange(plannedBytes / SPLIT_GROWTH_DIVISOR, minBytes, maxBytes);
+                ScanSplit split = ScanSplit.takeBlocks(table, probeFilter, blocks, targetBytes);
+                plannedBytes += split.getStoredSize();
+                return split;
             }
         };
     }
 
     /** Fetches {@code columns} of the blocks, in order and in bounded memory. It filters no rows within a block. */
     public Iterable<RowBlock> scanBlocks(List<Column> columns) {
-        return readMatchingBlocks(table, listBlocks(), columns, matcher, scannedBytes);
+        return skipUnmatchedBlocks(table.readBlocks(listBlocks(), columns, matcher, scannedBytes), matcher);
     }
 
     /** Returns how many stored bytes this planner and {@link #scanBlocks} have fetched. */
@@ -70,13 +85,7 @@ public final class ScanPlanner {
                 block -> matcher.mayMatch(BlockStatistics.ofBlock(table.getName(), block)));
     }
 
-    static Iterable<RowBlock> readMatchingBlocks(
-            TableSnapshot table,
-            Iterable<BlockInfo> blocks,
-            List<Column> columns,
-            KeyMatcher matcher,
-            LongAdder scannedBytes) {
-        Iterable<RowBlock> read = table.readBlocks(blocks, columns, matcher, scannedBytes);
-        return matcher.isSelective() ? Iterables.filter(read, RowBlock::mayMatchFilter) : read;
+    static Iterable<RowBlock> skipUnmatchedBlocks(Iterable<RowBlock> blocks, KeyMatcher matcher) {
+        return matcher.isSelective() ? Iterables.filter(blocks, RowBlock::mayMatchFilter) : blocks;
     }
 }

@@ -110,8 +110,11 @@ public final class ScanSplit {
         ListBlocks query = listing.getListBlocks();
         TableSnapshot table = TableSnapshot.open(
                 client.getDatabase(listing.getDatabase()).getSnapshot(query.getVersion()), query.getTable());
-        return ScanPlanner.readMatchingBlocks(
-                table, listBlocks(), columns, KeyMatcher.ofFilter(query.getFilter()), fetchedBytes);
+        KeyMatcher matcher = KeyMatcher.ofFilter(query.getFilter());
+        // An engine reads a split on each core already, and the content then stays in that core's cache.
+        return ScanPlanner.skipUnmatchedBlocks(
+                table.readBlocks(listBlocks(), columns, matcher, fetchedBytes, /* decompressesAhead= */ false),
+                matcher);
     }
 
     private List<BlockInfo> listBlocks() {

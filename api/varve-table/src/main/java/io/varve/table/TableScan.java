@@ -29,6 +29,7 @@ final class TableScan extends AbstractIterator<RowBlock> {
     private final Iterator<BlockInfo> blocks;
     private final KeyMatcher filter;
     private final LongAdder fetchedBytes;
+    private final boolean decompressesAhead;
     private final Queue<BlockSource> fetches = new ArrayDeque<>();
     private final Queue<BlockSource> decompressions = new ArrayDeque<>();
     private long storedBytes;
@@ -41,7 +42,9 @@ final class TableScan extends AbstractIterator<RowBlock> {
             Set<String> columnNames,
             Iterator<BlockInfo> blocks,
             KeyMatcher filter,
-            LongAdder fetchedBytes) {
+            LongAdder fetchedBytes,
+            boolean decompressesAhead) {
+        this.decompressesAhead = decompressesAhead;
         this.filter = filter;
         this.fetchedBytes = fetchedBytes;
         this.columnNames = columnNames;
@@ -66,7 +69,7 @@ final class TableScan extends AbstractIterator<RowBlock> {
         }
         while (uncompressedBytes < MAX_UNCOMPRESSED_BYTES && !fetches.isEmpty()) {
             BlockSource block = fetches.remove();
-            if (!columnNames.isEmpty() && !WorkMeter.isMetered()) {
+            if (decompressesAhead && !columnNames.isEmpty() && !WorkMeter.isMetered()) {
                 block.decompressAhead();
             }
             decompressions.add(block);

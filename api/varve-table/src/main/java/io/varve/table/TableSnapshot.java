@@ -138,10 +138,21 @@ public final class TableSnapshot {
     /** The caller must skip each block for which {@link RowBlock#mayMatchFilter} is false. */
     Iterable<RowBlock> readBlocks(
             Iterable<BlockInfo> blocks, List<Column> columns, KeyMatcher filter, LongAdder fetchedBytes) {
+        return readBlocks(blocks, columns, filter, fetchedBytes, /* decompressesAhead= */ true);
+    }
+
+    /** Without {@code decompressesAhead}, a block is decompressed by the thread that reads it. */
+    Iterable<RowBlock> readBlocks(
+            Iterable<BlockInfo> blocks,
+            List<Column> columns,
+            KeyMatcher filter,
+            LongAdder fetchedBytes,
+            boolean decompressesAhead) {
         Set<String> names = columns.stream()
                 .map(column -> getSchema().getColumn(column.name()).name())
                 .collect(Collectors.toSet());
-        return () -> new TableScan(snapshot, getName(), schema, names, blocks.iterator(), filter, fetchedBytes);
+        return () -> new TableScan(
+                snapshot, getName(), schema, names, blocks.iterator(), filter, fetchedBytes, decompressesAhead);
     }
 
     /** Starts to fetch the head of {@code block}. The result waits for its fields, which include dropped columns. */

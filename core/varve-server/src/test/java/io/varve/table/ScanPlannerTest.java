@@ -70,6 +70,28 @@ class ScanPlannerTest extends TransactionTestBase {
     }
 
     @Test
+    void arraysIncludeMarkedRowsThatTheStoredIndexesOmit() {
+        upsertRows(database, List.of(new Row(1, 0)));
+        RowBlock block = createPlanner(ScanFilter.ALL_ROWS)
+                .scanBlocks(SCHEMA.columns())
+                .iterator()
+                .next();
+
+        try (BufferAllocator allocator = new RootAllocator()) {
+            List<Long> ids = block.readArrays(
+                    SCHEMA.columns(),
+                    allocator,
+                    arrays -> block.getStoredIndexes().stream()
+                            .limit(3)
+                            .mapToObj(index ->
+                                    arrays.get(0).orElseThrow().getValues().getLong(Long.BYTES * index))
+                            .toList());
+            assertThat(ids).containsExactly(0L, 2L, 3L);
+            assertThat(allocator.getPeakMemoryAllocation()).isZero();
+        }
+    }
+
+    @Test
     void truncatedSplitIsRefused() {
         byte[] bytes = transferSplits(createPlanner(ScanFilter.ALL_ROWS), 40_000)
                 .get(0)
