@@ -8,6 +8,7 @@ import io.varve.bench.load.Traffic;
 import io.varve.bench.machines.MachineList;
 import io.varve.bench.machines.MachinePlan;
 import io.varve.bench.machines.MachineRun;
+import io.varve.bench.machines.Preemption;
 import io.varve.bench.report.Report;
 import io.varve.bench.run.BenchOptions;
 import io.varve.bench.run.MachineProcesses;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -73,6 +75,27 @@ final class MachineCommand extends ReportCommand {
             description = "The longest wait for the other machines. Default: 10m.")
     private Duration phaseTimeout = Duration.ofMinutes(10);
 
+    @Option(
+            names = "--lost-host-timeout",
+            paramLabel = "TIME",
+            description = "A host that is silent for this long after the window is left out. Default: 20s.")
+    private Duration lostHostTimeout = Duration.ofSeconds(20);
+
+    @Option(
+            names = "--preempt",
+            paramLabel = "SIGNAL",
+            description = "term or kill stops a random leader in each interval, and restarts it. Default: none.")
+    private Preemption.Signal preemptionSignal = Preemption.Signal.NONE;
+
+    @Option(names = "--preempt-interval", paramLabel = "TIME", description = "Default: 10s.")
+    private Duration preemptionInterval = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--log-dir",
+            paramLabel = "DIRECTORY",
+            description = "Takes the whole logs, so that --dir stays below 100 KB. Default: --dir.")
+    private @Nullable Path logDirectory;
+
     @Override
     Report createReport(BenchOptions options) throws IOException {
         checkSupportedOptions(SUPPORTED_OPTIONS);
@@ -84,8 +107,14 @@ final class MachineCommand extends ReportCommand {
         Traffic total = options.overrideTraffic(TRAFFIC);
         LoadSpec load = options.createSpec(
                 total.withRate(total.commitsPerSecond() / machines.getHosts().size()), 1, Duration.ofMinutes(5));
-        MachinePlan plan =
-                new MachinePlan(machines, machineIndex, load.withNamePrefix("bench"), linkMbitPerSecond, phaseTimeout);
-        return MachineRun.runPart(plan, new MachineProcesses(options), getProgressWriter());
+        MachinePlan plan = new MachinePlan(
+                machines,
+                machineIndex,
+                load.withNamePrefix("bench"),
+                linkMbitPerSecond,
+                phaseTimeout,
+                lostHostTimeout,
+                new Preemption(preemptionSignal, preemptionInterval));
+        return MachineRun.runPart(plan, new MachineProcesses(options, logDirectory), getProgressWriter());
     }
 }

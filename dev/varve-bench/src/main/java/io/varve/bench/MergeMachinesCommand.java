@@ -11,7 +11,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "merge-machines", description = "Merges the reports of 'bench machine' into one verdict.")
+@Command(
+        name = "merge-machines",
+        description =
+                "Merges the reports of 'bench machine' into one verdict, with Markdown tables of where the time went.")
 final class MergeMachinesCommand extends ReportCommand {
     @Parameters(arity = "1..*", paramLabel = "DIRECTORY", description = "A copy of one machine's --dir.")
     private List<Path> directories = new ArrayList<>();
@@ -26,6 +29,12 @@ final class MergeMachinesCommand extends ReportCommand {
     Report createReport(BenchOptions options) throws IOException {
         checkSupportedOptions(List.of("--output"));
         return ReportMerger.mergeReports(directories, maxP99Ratio);
+    }
+
+    /** The lists with a row for each second or machine are only in the JSON output. */
+    @Override
+    String formatTable(Report report) {
+        return report.omitFields("seconds", "leaders", "machines").toMarkdown();
     }
 
     @Override

@@ -34,6 +34,10 @@ abstract class ReportCommand implements Callable<Integer> {
         return report.hasViolations();
     }
 
+    String formatTable(Report report) {
+        return report.toTable();
+    }
+
     final PrintWriter getProgressWriter() {
         return command.commandLine().getErr();
     }
@@ -61,7 +65,7 @@ abstract class ReportCommand implements Callable<Integer> {
         Report report = new Report().put("workload", command.name()).putAll(createReport(parent.options));
         command.commandLine()
                 .getOut()
-                .println(parent.format == BenchCommand.Format.JSON ? report.toJson() : report.toTable());
+                .println(parent.format == BenchCommand.Format.JSON ? report.toJson() : formatTable(report));
         return isFailure(report) ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 }

@@ -3,6 +3,7 @@ package io.varve.engine.log;
 import com.google.protobuf.ByteString;
 import io.varve.engine.flow.WriteWindow;
 import io.varve.engine.format.LogSection;
+import io.varve.engine.stream.SegmentTimes;
 import io.varve.engine.stream.StreamChannel;
 import io.varve.engine.stream.StreamWriter;
 import io.varve.protocol.runtime.EventLoop;
@@ -37,6 +38,7 @@ public final class LogWriter {
     private long appendedPosition;
     private volatile long durablePosition;
     private boolean isReleased;
+    private @Nullable SegmentTimes lastSegmentTimes;
     private @Nullable LeadershipLostException closeCause;
 
     /** Continues the log of {@code shard} from {@code position}, in the epoch with the number {@code epoch}. */
@@ -62,6 +64,11 @@ public final class LogWriter {
     /** Returns the position at which every decision so far is durable. */
     public long getAppendedPosition() {
         return appendedPosition;
+    }
+
+    /** Returns the times of the segment that made the durable position so, or null before the first. */
+    public @Nullable SegmentTimes getLastSegmentTimes() {
+        return lastSegmentTimes;
     }
 
     public WriteWindow getWindow() {
@@ -153,14 +160,16 @@ public final class LogWriter {
         }
     }
 
+    private record DurableSection(LogSection section, SegmentTimes times) {}
+
     private final class ChannelListener implements StreamChannel.Listener {
-        private final Queue<LogSection> sections = new ConcurrentLinkedQueue<>();
+        private final Queue<DurableSection> sections = new ConcurrentLinkedQueue<>();
         private final AtomicInteger sectionCount = new AtomicInteger();
 
         /** A late event loop gets one task for all sections that became durable meanwhile. */
         @Override
-        public void onDurable(LogSection section) {
-            sections.add(section);
+        public void onDurable(LogSection section, SegmentTimes times) {
+            sections.add(new DurableSection(section, times));
             if (sectionCount.getAndIncrement() == 0) {
                 eventLoop.execute(this::drainSections);
             }
@@ -168,7 +177,9 @@ public final class LogWriter {
 
         private void drainSections() {
             for (int count = sectionCount.getAndSet(0); count > 0; count--) {
-                advanceDurablePosition(sections.remove());
+                DurableSection durable = sections.remove();
+                lastSegmentTimes = durable.times();
+                advanceDurablePosition(durable.section());
             }
         }
 

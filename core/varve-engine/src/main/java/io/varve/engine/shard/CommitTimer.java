@@ -1,10 +1,13 @@
 package io.varve.engine.shard;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.varve.engine.stream.SegmentTimes;
+import io.varve.protocol.v1.MutationTiming;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +26,6 @@ final class CommitTimer {
     private long decisionNanos;
 
     CommitTimer(long arrivalNanos) {
-
         this.arrivalNanos = arrivalNanos;
     }
 
@@ -33,6 +35,25 @@ final class CommitTimer {
 
     void recordDecision(long nowNanos) {
         decisionNanos = nowNanos;
+    }
+
+    /** {@code segment} is the last durable one. If it was confirmed before the decision, the decision waited for no write. */
+    MutationTiming describeStages(Request request, @Nullable SegmentTimes segment, long endNanos) {
+        SegmentTimes own = segment == null || segment.confirmedNanos() - decisionNanos < 0
+                ? new SegmentTimes(decisionNanos, decisionNanos, decisionNanos)
+                : segment;
+        // The writer's thread can start the segment before the shard has read its clock.
+        long waitNanos = Math.max(0, own.startNanos() - decisionNanos);
+        return MutationTiming.newBuilder()
+                .setUploadUs(
+                        TimeUnit.MILLISECONDS.toMicros(request.getInternal().getUploadMs()))
+                .setQueueUs(TimeUnit.NANOSECONDS.toMicros(startNanos - arrivalNanos))
+                .setDecideUs(TimeUnit.NANOSECONDS.toMicros(decisionNanos - startNanos))
+                .setSegmentWaitUs(TimeUnit.NANOSECONDS.toMicros(waitNanos))
+                .setStoreWriteUs(TimeUnit.NANOSECONDS.toMicros(own.confirmedNanos() - decisionNanos - waitNanos))
+                .setEarlierSegmentsUs(TimeUnit.NANOSECONDS.toMicros(own.durableNanos() - own.confirmedNanos()))
+                .setReleaseUs(TimeUnit.NANOSECONDS.toMicros(endNanos - own.durableNanos()))
+                .build();
     }
 
     void logIfSlow(int shard, Request request, Response response, long endNanos) {

@@ -79,6 +79,12 @@ final class LeaderWork extends RequestWork {
         if (isMutation && queueMillis >= MIN_REPORTED_DELAY_MILLIS) {
             completed.setQueueDelayMs((int) queueMillis);
         }
+        if (isDecided && request.getIncludeTiming()) {
+            completed.setTiming(timer.describeStages(
+                    request,
+                    epoch.getWriter().getLastSegmentTimes(),
+                    epoch.getEnvironment().nanoTime()));
+        }
         return completed.build();
     }
 

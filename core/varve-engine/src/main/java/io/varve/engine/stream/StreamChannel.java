@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class StreamChannel {
     /** Receives events on the writer's event loop, and must pass them on to its own. */
     public interface Listener {
-        default void onDurable(LogSection section) {}
+        default void onDurable(LogSection section, SegmentTimes times) {}
 
         /** No further section will be confirmed. The unconfirmed ones may still be part of the log (R5). */
         default void onStreamStopped(String reason) {}

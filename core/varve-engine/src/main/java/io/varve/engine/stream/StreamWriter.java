@@ -284,6 +284,7 @@ public final class StreamWriter {
                 .thenCompose(ignored -> writeSegment(slot, segment))
                 .thenAccept(isOwn -> {
                     if (isOwn) {
+                        segment.confirmedNanos = environment.nanoTime();
                         segment.isConfirmed = true;
 
                         advanceDurableSlot();
@@ -326,7 +327,8 @@ public final class StreamWriter {
                 segment.sentSections.forEach(sent -> sent.channel().recordDurable(sent.section()));
                 durableSlot++;
             }
-            segment.sentSections.forEach(sent -> sent.channel().listener.onDurable(sent.section()));
+            SegmentTimes times = new SegmentTimes(segment.startNanos, segment.confirmedNanos, environment.nanoTime());
+            segment.sentSections.forEach(sent -> sent.channel().listener.onDurable(sent.section(), times));
             segment.proofs.forEach(proof -> proof.complete(null));
             segment.written.complete(null);
         }
@@ -362,6 +364,7 @@ public final class StreamWriter {
         int decisionCount;
         long byteCount;
         long startNanos;
+        long confirmedNanos;
         boolean isConfirmed;
     }
 }

@@ -7,6 +7,7 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,9 +51,16 @@ public final class GuardedHandler implements RequestHandler {
         long startNanos = System.nanoTime();
         return invokeHandler(request).handle((result, error) -> {
             Response response = error == null ? explainer.apply(request, result) : reportError(error);
-            listener.onResponse(request, response, System.nanoTime() - startNanos);
-            return response;
+            long durationNanos = System.nanoTime() - startNanos;
+            listener.onResponse(request, response, durationNanos);
+            return response.hasTiming() ? addNodeTime(response, durationNanos) : response;
         });
+    }
+
+    private static Response addNodeTime(Response response, long durationNanos) {
+        return response.toBuilder()
+                .setTiming(response.getTiming().toBuilder().setNodeUs(TimeUnit.NANOSECONDS.toMicros(durationNanos)))
+                .build();
     }
 
     private CompletableFuture<Response> invokeHandler(Request request) {

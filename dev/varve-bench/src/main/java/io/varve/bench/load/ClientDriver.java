@@ -2,6 +2,7 @@ package io.varve.bench.load;
 
 import io.varve.bench.load.LoggedOperation.Kind;
 import io.varve.bench.load.LoggedOperation.Result;
+import io.varve.bench.profile.CommitProfile;
 import io.varve.bench.report.Report;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
@@ -9,6 +10,7 @@ import io.varve.client.Database;
 import io.varve.client.NotFoundException;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
@@ -18,6 +20,7 @@ import io.varve.simulator.BodySampling;
 import io.varve.table.Table;
 import io.varve.table.WriteOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,11 +68,13 @@ public final class ClientDriver implements Driver {
     private final @Nullable LiveBlocks liveBlocks;
 
     private final LossyTransport.Selection losses;
+    private final @Nullable CommitTracer tracer;
 
     private record BlockKey(int databaseIndex, long blockId) {}
 
-    private ClientDriver(String endpoints, LoadSpec spec, Environment environment) {
+    private ClientDriver(String endpoints, LoadSpec spec, Environment environment, @Nullable Path profileFile) {
         traffic = spec.traffic();
+        tracer = profileFile == null ? null : new CommitTracer(spec.window(), profileFile);
         int count = spec.traffic().databaseCount();
         Traffic.Stress stress = spec.traffic().stress();
         removedBlocks = stress.uncachedReadsPerSecond() > 0 ? ConcurrentHashMap.newKeySet() : null;
@@ -81,8 +86,7 @@ public final class ClientDriver implements Driver {
         // delay commits.
         Executor callbacks =
                 traffic.lifecycle().equals(Lifecycle.NONE) ? Runnable::run : Executors.newCachedThreadPool();
-        clients = Stream.generate(
-                        () -> connectClient(endpoints, environment, callbacks, stress.lostShare() > 0 ? losses : null))
+        clients = Stream.generate(() -> connectClient(endpoints, environment, callbacks))
                 .limit(spec.clientsPerWorker())
                 .toList();
         databaseNames =
@@ -93,22 +97,28 @@ public final class ClientDriver implements Driver {
         removableBlockIds = new AtomicLongArray(count);
     }
 
+    /** With a directory as the argument, the worker writes a {@link CommitProfile} there. */
     public static void main(String[] arguments) throws IOException {
         // Each client has its own connections. With its own threads too, 10,000 would exceed a machine's process ids.
         Environment environment =
                 new SystemEnvironment("varve-client", 1, Runtime.getRuntime().availableProcessors());
-        Worker.runProcess((endpoints, spec) -> new ClientDriver(endpoints, spec, environment));
+        Path profileFile = arguments.length == 0
+                ? null
+                : Path.of(arguments[0], "worker-" + ProcessHandle.current().pid() + CommitProfile.FILE_SUFFIX);
+        Worker.runProcess((endpoints, spec) -> new ClientDriver(endpoints, spec, environment, profileFile));
     }
 
-    private static VarveClient connectClient(
-            String endpoints, Environment environment, Executor callbacks, LossyTransport.@Nullable Selection losses) {
+    private VarveClient connectClient(String endpoints, Environment environment, Executor callbacks) {
         VarveClient.Builder builder = VarveClient.builder()
                 .endpoints(endpoints)
                 .credentials(Credentials.fromEnvironment())
                 .environment(environment)
                 .callbackExecutor(callbacks);
-        if (losses != null) {
-            builder.transport(new LossyTransport(GrpcTransport.forClient(Credentials.fromEnvironment()), losses));
+        boolean isLossy = traffic.stress().lostShare() > 0;
+        if (isLossy || tracer != null) {
+            Transport transport = GrpcTransport.forClient(Credentials.fromEnvironment());
+            transport = isLossy ? new LossyTransport(transport, losses) : transport;
+            builder.transport(tracer == null ? transport : tracer.wrapTransport(transport));
         }
         VarveClient client = builder.build();
         client.getClusterStatus();
@@ -137,6 +147,9 @@ public final class ClientDriver implements Driver {
     }
 
     private CommitBuilder newCommit(LoggedOperation commit) {
+        if (tracer != null) {
+            tracer.startCommit(commit);
+        }
         CommitBuilder builder = selectDatabaseHandle(commit.getDatabaseIndex()).newCommit();
         return commit.isKeyed() ? builder.idempotencyKey(createKey()) : builder;
     }
@@ -167,6 +180,9 @@ public final class ClientDriver implements Driver {
     private CompletableFuture<Result> recordCommit(LoggedOperation commit, CompletableFuture<CommitResult> call) {
         int index = commit.getDatabaseIndex();
         return call.handle((receipt, error) -> {
+            if (tracer != null) {
+                tracer.finishCommit(commit, error);
+            }
             if (error == null) {
                 commit.setReceipt(receipt.version(), receipt.firstBlockId());
                 observeVersion(index, receipt.version());
@@ -204,6 +220,7 @@ public final class ClientDriver implements Driver {
         long minVersion = knownVersions.get(index);
         return selectDatabaseHandle(index).getSnapshotAsync().thenApply(snapshot -> {
             observeVersion(index, snapshot.getVersion());
+            read.setObservedVersion(snapshot.getVersion());
             return snapshot.getVersion() >= minVersion ? Result.SUCCEEDED : Result.INCORRECT;
         });
     }
@@ -216,6 +233,9 @@ public final class ClientDriver implements Driver {
 
     @Override
     public Report finishRun(OperationLog log) {
+        if (tracer != null) {
+            tracer.writeProfile(log);
+        }
         clients.forEach(VarveClient::close);
         return new Report();
     }

@@ -6,7 +6,6 @@ import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.client.RejectedException;
 import io.varve.protocol.runtime.Futures;
 import java.lang.invoke.VarHandle;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class LoadGenerator {
     /** An estimate of the heap that a request in flight holds besides its block. */
     static final int REQUEST_OVERHEAD_BYTES = 1024;
-
-    /** Outlasts the client's timeout. A call that is still waiting in the client would otherwise count as uncertain. */
-    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(65);
 
     private static final int MAX_LOGGED_ERRORS = 10;
     private static final int MAX_COMMIT_DRAWS = 32;
@@ -69,9 +65,9 @@ final class LoadGenerator {
                 .toList()
                 .forEach(CompletableFuture::join);
         senders.shutdown();
-        if (!Uninterruptibles.awaitUninterruptibly(unanswered, DRAIN_TIMEOUT)) {
-            System.err.println(
-                    unanswered.getCount() + " requests are unanswered after " + DRAIN_TIMEOUT.toSeconds() + " s");
+        if (!Uninterruptibles.awaitUninterruptibly(unanswered, Worker.DRAIN_TIMEOUT)) {
+            System.err.println(unanswered.getCount() + " requests are unanswered after "
+                    + Worker.DRAIN_TIMEOUT.toSeconds() + " s");
         }
     }
 

@@ -55,6 +55,8 @@ public final class LoggedOperation {
     /** A read has no receipt, so it uses that field. */
     private static final int READ_BYTES = VERSION;
 
+    private static final int OBSERVED_VERSION = BLOCK_ID;
+
     private static final int KEYED_FLAG = 1;
     private static final int REPLACING_FLAG = 2;
 
@@ -98,6 +100,27 @@ public final class LoggedOperation {
 
     void setSendTime(long micros) {
         buffer.putInt(offset + LATENESS, (int) Math.min(Integer.MAX_VALUE, micros - getScheduledMicros()));
+    }
+
+    /** Replaces the times of a finished request by those of another clock. */
+    public void setInterval(long sendMicros, long completionMicros) {
+        buffer.putLong(offset + SCHEDULED_TIME, sendMicros)
+                .putInt(offset + LATENESS, 0)
+                .putLong(offset + COMPLETION_TIME, completionMicros);
+    }
+
+    public void setObservedVersion(long version) {
+        buffer.putLong(offset + OBSERVED_VERSION, version);
+    }
+
+    /** Whether the reply named a version that was the latest at some time during the request. */
+    public boolean showsVersion() {
+        return getResult() == Result.SUCCEEDED && (isCommit() || getKind() == Kind.LATEST_VERSION_READ);
+    }
+
+    /** See {@link #showsVersion}. */
+    public long getShownVersion() {
+        return buffer.getLong(offset + (isCommit() ? VERSION : OBSERVED_VERSION));
     }
 
     public void setContent(byte[] content) {
@@ -181,6 +204,10 @@ public final class LoggedOperation {
 
     public long getScheduledMicros() {
         return buffer.getLong(offset + SCHEDULED_TIME);
+    }
+
+    public long getSendMicros() {
+        return getScheduledMicros() + getLatenessMicros();
     }
 
     public long getCompletionMicros() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -18,6 +19,9 @@ import java.util.random.RandomGenerator;
  * runs, writes its log to a file and prints the driver's report. {@link WorkerGroup} is the other side.
  */
 public final class Worker {
+    /** Outlasts the client's timeout. A call that is still waiting in the client would otherwise count as uncertain. */
+    public static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(65);
+
     static final String READY = "ready";
 
     // Jackson also writes the records' derived getters, which the constructors do not take.

@@ -107,7 +107,7 @@ public final class WorkerGroup implements AutoCloseable {
         return line;
     }
 
-    private static List<String> createJvmOptions(LoadSpec spec) {
+    public static long computeHeapMib(LoadSpec spec) {
         Traffic traffic = spec.traffic();
         double requestBytes = traffic.blockSizes().getMeanBytes() + LoadGenerator.REQUEST_OVERHEAD_BYTES;
         long bytesPerSecond = (long)
@@ -116,8 +116,11 @@ public final class WorkerGroup implements AutoCloseable {
         long contentMib = traffic.payload().equals(Payload.DEFAULT)
                 ? 0
                 : traffic.blockSizes().highBytes() >> 13;
-        long heapMib = Math.min(
-                4096, 192 + contentMib + spec.clientsPerWorker() / 4 + ((bytesPerSecond * HEAP_SECONDS) >> 20));
+        return Math.min(4096, 192 + contentMib + spec.clientsPerWorker() / 4 + ((bytesPerSecond * HEAP_SECONDS) >> 20));
+    }
+
+    private static List<String> createJvmOptions(LoadSpec spec) {
+        long heapMib = computeHeapMib(spec);
         // Without a limit, each of many JVMs sizes its thread pools for the whole machine.
         int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / spec.workerCount());
         return List.of(

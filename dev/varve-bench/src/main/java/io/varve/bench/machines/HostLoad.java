@@ -1,6 +1,5 @@
 package io.varve.bench.machines;
 
-import io.varve.bench.load.ClientDriver;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.LoggedOperation;
 import io.varve.bench.load.LoggedOperation.Result;
@@ -16,37 +15,43 @@ import io.varve.bench.run.LoadRun;
 import io.varve.bench.run.MachineProcesses;
 import io.varve.bench.summary.Latencies;
 import io.varve.bench.summary.LoadSummary;
-import io.varve.bench.summary.TimeSeries;
 import io.varve.bench.verify.SampledStore;
 import io.varve.bench.verify.Verification;
 import io.varve.client.ClusterStatus;
 import io.varve.client.VarveClient;
 import io.varve.client.VarveException;
 import io.varve.localcluster.JavaCommand;
-import io.varve.localcluster.JavaProcess;
 import io.varve.localcluster.SimulatedStore;
 import io.varve.protocol.ConnectionString;
 import io.varve.server.StoreReader;
+import io.varve.simulator.SimulatorControl;
 import io.varve.storage.s3.S3ObjectStoreProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * A host's part of a run: a node, workers that commit to all databases, and the verification of some databases.
  *
- * <p>Of N hosts, host i creates and verifies each database whose index is i modulo N. After the load, every host sends it the
- * records of all commits to those databases, so each version is compared with the replies of all hosts.
+ * <p>After the load, every host sends each record to the verifier of its database, so each version is compared with the replies
+ * of all hosts.
  */
 final class HostLoad {
     /** A client first asks its host's node, or else those of the next hosts, and then connects to the leaders. */
     private static final int ENDPOINT_COUNT = 3;
 
     private static final double MIN_REFERENCE_WRITES_PER_SECOND = 10;
+
+    private static final int CLOCK_PROBE_INTERVAL_SECONDS = 5;
+
+    private record MeasuredLoad(List<OperationLog> logs, ReferenceClock clock) {}
 
     private final MachinePlan plan;
     private final MachineProcesses processes;
@@ -70,48 +75,69 @@ final class HostLoad {
         directory = processes.getDirectory();
     }
 
-    void runPhases() throws IOException {
-        List<OperationLog> logs;
-        try (JavaProcess node = processes.startNode(plan.getMachine().address(), storeUri)) {
-            report.setState("joining");
-            String endpoints = waitForCluster(node);
-            report.setState("preparing");
-            try (VarveClient client = connectClient(endpoints)) {
-                Deployment.createDatabases(
-                        client,
-                        IntStream.range(0, spec.traffic().databaseCount())
-                                .filter(this::isOwnDatabase)
-                                .mapToObj(spec::getDatabaseName));
-            }
-            logs = measureLoad(endpoints, node);
-            coordinator.completePhase(Phase.LOADED);
-            coordinator.waitForPhase(Phase.LOADED, hosts);
+    void runPhases(String runId) throws IOException {
+        report.switchStage(Stage.JOIN);
+        MeasuredLoad load;
+        List<Machine> loadedHosts;
+        try (SupervisedNode node = new SupervisedNode(
+                        processes.createNodeCommand(plan.getMachine().address(), storeUri));
+                VarveClient client = connectClient(plan.getMachine().address())) {
+            report.addProcess("node", node::getCpuTime);
+            ClusterStatus status = waitForCluster(node, client);
+            NodeMeter meter = new NodeMeter(node, findHttpAddress(status));
+            report.addMeter(meter);
+            report.switchStage(Stage.CREATE_DATABASES);
+            load = measureLoad(describeEndpoints(status), node, client, runId);
+            report.removeMeter(meter);
+            report.switchStage(null);
+            report.recordLogs(processes.getLogDirectory());
+            loadedHosts = coordinator.passBarrier(Phase.LOADED);
         }
         // With all nodes killed, no uncertain commit can be applied during the verification.
-        report.setState("verifying");
-        publishOperations(logs);
-        coordinator.completePhase(Phase.PUBLISHED);
-        coordinator.waitForPhase(Phase.PUBLISHED, hosts);
-        verifyOwnDatabases();
+        report.switchStage(Stage.EXCHANGE);
+        RecordExchange exchange = new RecordExchange(plan, coordinator, loadedHosts, processes.getShardCount());
+        coordinator.waitUntil(() -> load.clock().trySendProbe() ? "" : "the clock of the first simulator");
+        long middleMicros = (spec.window().startMicros() + spec.window().endMicros()) / 2;
+        report.putAll(
+                new Report().put("clock_uncertainty_ms", load.clock().computeUncertaintyMicros(middleMicros) / 1e3));
+        exchange.publishRecords(load.logs(), load.clock());
+        report.switchStage(null);
+        List<Machine> senders = coordinator.passBarrier(Phase.PUBLISHED);
+        report.switchStage(Stage.VERIFICATION);
+        verifyOwnDatabases(exchange, senders);
+        report.switchStage(null);
     }
 
-    /** Returns the connection string, once this host's node knows all others and a leader of each shard. */
-    private String waitForCluster(JavaProcess node) {
-        try (VarveClient client = connectClient(plan.getMachine().address())) {
-            coordinator.waitUntil(
-                    /* abortsOnFailure= */ true, () -> {
-                        node.checkAlive();
-                        return describeMissingMembers(client);
-                    });
-            List<String> endpoints = IntStream.range(0, Math.min(ENDPOINT_COUNT, hosts.size()))
-                    .mapToObj(offset ->
-                            hosts.get((hostIndex + offset) % hosts.size()).address())
-                    .toList();
-            String connectionString =
-                    new ConnectionString(client.getClusterStatus().clusterId(), endpoints).toString();
-            report.putAll(new Report().put("endpoints", connectionString));
-            return connectionString;
-        }
+    /** Returns once this host's node knows all others and a leader of each shard. */
+    private ClusterStatus waitForCluster(SupervisedNode node, VarveClient client) {
+        coordinator.waitUntil(() -> {
+            node.checkAlive();
+            // This fails if the run was aborted.
+            coordinator.readRelease(Phase.READY);
+            String missing = describeMissingMembers(client);
+            report.putAll(new Report().put("waiting_for", missing));
+            return missing;
+        });
+        return client.getClusterStatus();
+    }
+
+    private String findHttpAddress(ClusterStatus status) {
+        return status.nodes().stream()
+                .filter(node -> node.address().equals(plan.getMachine().address()))
+                .map(ClusterStatus.NodeInfo::httpAddress)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException(
+                        "The cluster has no node at " + plan.getMachine().address()));
+    }
+
+    private String describeEndpoints(ClusterStatus status) {
+        List<String> endpoints = IntStream.range(0, Math.min(ENDPOINT_COUNT, hosts.size()))
+                .mapToObj(
+                        offset -> hosts.get((hostIndex + offset) % hosts.size()).address())
+                .toList();
+        String connectionString = new ConnectionString(status.clusterId(), endpoints).toString();
+        report.putAll(new Report().put("endpoints", connectionString));
+        return connectionString;
     }
 
     private String describeMissingMembers(VarveClient client) {
@@ -135,16 +161,16 @@ final class HostLoad {
                 .build();
     }
 
-    private List<OperationLog> measureLoad(String endpoints, JavaProcess node) throws IOException {
+    private MeasuredLoad measureLoad(String endpoints, SupervisedNode node, VarveClient client, String runId)
+            throws IOException {
         LoadSpec referenceSpec = spec.withOneWorker(LoadRun.createReferenceTraffic(Math.max(
                 MIN_REFERENCE_WRITES_PER_SECOND,
                 Math.min(plan.getTotalCommitsPerSecond(), LoadRun.REFERENCE_WRITES_PER_SECOND) / hosts.size())));
         try (WorkerGroup workers = new WorkerGroup(
-                        logFile -> new JavaCommand(ClientDriver.class.getName(), logFile)
-                                .credentials(processes.getCredentials()),
+                        logFile -> processes.createWorkerCommand(spec, logFile),
                         endpoints,
                         spec,
-                        directory.resolve("worker"),
+                        processes.getLogDirectory().resolve("worker"),
                         hostIndex,
                         hosts.size());
                 WorkerGroup reference = new WorkerGroup(
@@ -152,34 +178,69 @@ final class HostLoad {
                         MachineList.createBucketUri("reference", plan.machines().getStores())
                                 .toString(),
                         referenceSpec,
-                        directory.resolve("reference"),
+                        processes.getLogDirectory().resolve("reference"),
                         hostIndex,
                         hosts.size())) {
+            report.addProcess("worker", () -> workers.getCpuTime().plus(reference.getCpuTime()));
+            Deployment.createDatabases(
+                    client,
+                    IntStream.range(0, spec.traffic().databaseCount())
+                            .filter(index -> index % hosts.size() == hostIndex)
+                            .mapToObj(spec::getDatabaseName));
             workers.waitUntilReady();
             reference.waitUntilReady();
-            coordinator.completePhase(Phase.READY);
-            coordinator.waitForPhase(Phase.READY, hosts);
+            report.switchStage(null);
+            coordinator.passBarrier(Phase.READY);
             Instant startTime = Instant.now().plus(LoadRun.START_DELAY);
             workers.startLoad(startTime);
             reference.startLoad(startTime);
-            report.startLoad();
-            new RunClock(startTime).waitUntil(spec.window().endMicros());
-            report.endLoad();
-            report.putAll(new Report().put("node_exited", !node.isAlive()));
+            RunClock clock = new RunClock(startTime);
+            node.enableRestarts();
+            if (plan.preemption().signal() != Preemption.Signal.NONE) {
+                MachineRun.startDaemon("preemptor", new LeaderPreemptor(plan, report, node, client, clock, runId));
+            }
+            ReferenceClock referenceClock = waitForWindowEnd(clock);
+            // A partition can delay this, and the figures must not wait for it.
+            MachineRun.startDaemon("draining", () -> coordinator.completePhase(Phase.DRAINING));
             List<OperationLog> logs = workers.waitForResults().logs();
             recordLoad(logs);
             Latencies puts =
                     new LoadSummary(referenceSpec, reference.waitForResults().logs()).getCommitLatencies();
             puts.writeFile(directory.resolve(MachineReport.STORE_PUT_HISTOGRAM));
-            report.putAll(puts.toReport("store_put"));
-            return logs;
+            List<Integer> exitCodes = node.getUnexpectedExitCodes();
+            report.putAll(puts.toReport("store_put")
+                    .put("node_exited", !exitCodes.isEmpty())
+                    .put("node_exit_codes", exitCodes.toString()));
+            return new MeasuredLoad(logs, referenceClock);
         }
+    }
+
+    /** Records the load, and meanwhile compares {@code clock} with that of the first simulator. */
+    private ReferenceClock waitForWindowEnd(RunClock clock) throws IOException {
+        SimulatorControl simulator =
+                new SimulatorControl(plan.machines().getStores().get(0).getSimulatorUri());
+        ReferenceClock referenceClock = new ReferenceClock(
+                clock::getMicros, () -> (long) (simulator.getCounters().elapsedSeconds() * 1e6));
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        try {
+            // The offset spreads the hosts' probes over the interval.
+            long intervalMillis = TimeUnit.SECONDS.toMillis(CLOCK_PROBE_INTERVAL_SECONDS);
+            timer.scheduleAtFixedRate(
+                    referenceClock::trySendProbe,
+                    intervalMillis * hostIndex / hosts.size(),
+                    intervalMillis,
+                    TimeUnit.MILLISECONDS);
+            report.recordLoad(clock, Stage.DRAIN);
+        } finally {
+            timer.shutdownNow();
+        }
+        return referenceClock;
     }
 
     private void recordLoad(List<OperationLog> logs) throws IOException {
         LoadSummary summary = new LoadSummary(spec, logs);
         summary.getCommitLatencies().writeFile(directory.resolve(MachineReport.COMMIT_HISTOGRAM));
-        TimeSeries.writeFile(directory.resolve("time-series.csv"), spec.window(), logs);
+        summary.getReadLatencies().writeFile(directory.resolve(MachineReport.READ_HISTOGRAM));
         // Unlike the summary's counts, these include the warm-up.
         report.putAll(summary.toReport()
                 .put("sent_commit_count", streamCommits(logs).count())
@@ -190,53 +251,24 @@ final class HostLoad {
                                 .count()));
     }
 
-    private void publishOperations(List<OperationLog> logs) {
-        List<OperationLog> partitions =
-                Stream.generate(OperationLog::new).limit(hosts.size()).toList();
-        for (OperationLog log : logs) {
-            for (LoggedOperation operation : log) {
-                if (operation.isCommit() || operation.getResult() == Result.INCORRECT) {
-                    partitions
-                            .get(getVerifierIndex(operation.getDatabaseIndex()))
-                            .appendOperation()
-                            .copyFrom(operation);
-                }
-            }
-        }
-        for (int verifierIndex = 0; verifierIndex < hosts.size(); verifierIndex++) {
-            coordinator.writeIfAbsent(
-                    getOperationsKey(hostIndex, verifierIndex),
-                    partitions.get(verifierIndex).getRecords());
-        }
-    }
-
-    private void verifyOwnDatabases() {
-        List<OperationLog> logs = IntStream.range(0, hosts.size())
-                .mapToObj(senderIndex ->
-                        OperationLog.wrapRecords(coordinator.readObject(getOperationsKey(senderIndex, hostIndex))))
-                .toList();
+    private void verifyOwnDatabases(RecordExchange exchange, List<Machine> senders) {
+        List<OperationLog> logs = exchange.fetchRecords(senders);
         try (SampledStore store = new SampledStore(
                         S3ObjectStoreProvider.open(storeUri, "verifier", SimulatedStore.SECRET_ACCESS_KEY));
                 StoreReader reader = StoreReader.open(store);
                 VarveClient client = VarveClient.connect(reader)) {
-            Verification verification = Verification.verifyDatabases(client, spec, logs, store, this::isOwnDatabase);
+            Verification verification = Verification.verifyDatabases(
+                    client,
+                    spec,
+                    logs,
+                    store,
+                    exchange::isOwnDatabase,
+                    /* hasLostLogs= */ senders.size() < hosts.size());
             report.putAll(verification
                     .toReport()
                     .put("checked_commit_count", streamCommits(logs).count())
                     .put("violations", String.join("; ", verification.getMessages())));
         }
-    }
-
-    private boolean isOwnDatabase(int databaseIndex) {
-        return getVerifierIndex(databaseIndex) == hostIndex;
-    }
-
-    private int getVerifierIndex(int databaseIndex) {
-        return databaseIndex % hosts.size();
-    }
-
-    private static String getOperationsKey(int senderIndex, int verifierIndex) {
-        return "operations/" + verifierIndex + "/" + senderIndex;
     }
 
     private static Stream<LoggedOperation> streamCommits(List<OperationLog> logs) {

@@ -12,7 +12,13 @@ import java.time.Duration;
  * @param hostLoad the load that each host offers
  */
 public record MachinePlan(
-        MachineList machines, int machineIndex, LoadSpec hostLoad, double linkMbitPerSecond, Duration phaseTimeout) {
+        MachineList machines,
+        int machineIndex,
+        LoadSpec hostLoad,
+        double linkMbitPerSecond,
+        Duration phaseTimeout,
+        Duration lostHostTimeout,
+        Preemption preemption) {
     public MachinePlan {
         checkArgument(
                 machineIndex >= 0 && machineIndex < machines.all().size(),

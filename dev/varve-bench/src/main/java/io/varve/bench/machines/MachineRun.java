@@ -6,6 +6,7 @@ import io.varve.bench.load.Traffic;
 import io.varve.bench.machines.Coordinator.Phase;
 import io.varve.bench.machines.MachineList.Machine;
 import io.varve.bench.report.Report;
+import io.varve.bench.run.LoadRun;
 import io.varve.bench.run.MachineProcesses;
 import io.varve.localcluster.JavaProcess;
 import io.varve.simulator.LatencyProfile;
@@ -14,8 +15,8 @@ import io.varve.simulator.StoreSimulatorCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
-import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 
 /** One machine's part of a run: a simulator, or a {@link HostLoad}. A failure is recorded in the report, and then thrown. */
 public final class MachineRun {
@@ -56,10 +57,7 @@ public final class MachineRun {
     }
 
     private void runHost() throws IOException {
-        runAndRecordOutcome(() -> {
-            joinRun();
-            new HostLoad(plan, processes, report, coordinator).runPhases();
-        });
+        runAndRecordOutcome(() -> new HostLoad(plan, processes, report, coordinator).runPhases(joinRun()));
     }
 
     private void runStore() throws IOException {
@@ -69,41 +67,51 @@ public final class MachineRun {
                 .withRate(plan.getTotalCommitsPerSecond() / machines.getStores().size());
         try (JavaProcess simulator =
                 processes.startSimulator(store.address(), load.withOneWorker(share), load.seed() + store.index())) {
+            report.addProcess("simulator", simulator::getCpuTime);
+            boolean keepsBarriers = store.equals(machines.getStores().get(0));
+            // It runs beside this machine's own part, whose failure must not leave the others waiting.
+            CompletableFuture<Void> barriers = keepsBarriers
+                    ? CompletableFuture.runAsync(
+                            new BarrierKeeper(plan, coordinator, report), task -> startDaemon("barriers", task))
+                    : CompletableFuture.completedFuture(null);
             try {
                 runAndRecordOutcome(() -> serveLoad(simulator));
             } finally {
-                // After a failure too, the hosts complete their load. The first simulator holds the barriers, so it
-                // stops last.
-                List<Machine> dependents = store.equals(machines.getStores().get(0))
-                        ? machines.all().stream()
-                                .filter(other -> !other.equals(store))
-                                .toList()
-                        : machines.getHosts();
-                if (simulator.isAlive()) {
-                    coordinator.waitForPhase(Phase.FINISHED, dependents);
+                // After a failure too, the hosts complete their load.
+                if (simulator.isAlive() && keepsBarriers) {
+                    barriers.join();
+                } else if (simulator.isAlive() && report.hasLoadEnded()) {
+                    coordinator.waitForRelease(Phase.FINISHED);
                 }
             }
         }
     }
 
-    private void serveLoad(JavaProcess simulator) {
-        coordinator.waitUntil(
-                /* abortsOnFailure= */ false, () -> {
-                    simulator.checkAlive();
-                    return simulator.readLogTail().contains(StoreSimulatorCommand.READY_PREFIX)
-                            ? ""
-                            : "the simulator to listen";
-                });
+    private void serveLoad(JavaProcess simulator) throws IOException {
+        coordinator.waitUntil(() -> {
+            simulator.checkAlive();
+            return simulator.readLogTail().contains(StoreSimulatorCommand.READY_PREFIX)
+                    ? ""
+                    : "the simulator to listen";
+        });
         joinRun();
-        coordinator.waitForPhase(Phase.READY, machines.getHosts());
-        report.startLoad();
-        new RunClock(Instant.now()).waitUntil(plan.hostLoad().window().endMicros());
-        report.endLoad();
+        SimulatorMeter meter = new SimulatorMeter(plan.getMachine().getSimulatorUri());
+        report.addMeter(meter);
+        coordinator.waitForRelease(Phase.READY);
+        report.recordLoad(new RunClock(Instant.now().plus(LoadRun.START_DELAY)), /* nextStage= */ null);
+        report.removeMeter(meter);
         simulator.checkAlive();
+        report.putAll(meter.describeSimulator());
         MachineProcesses.checkSimulatorNotFull(plan.getMachine().getSimulatorUri());
-        coordinator.waitForPhase(Phase.LOADED, machines.getHosts());
-        // This only shortens the verification.
+        coordinator.waitForRelease(Phase.LOADED);
+        // This only shortens the exchange and the verification.
         new SimulatorControl(plan.getMachine().getSimulatorUri()).setProfile(LatencyProfile.NONE);
+    }
+
+    static void startDaemon(String name, Runnable task) {
+        Thread thread = new Thread(task, name);
+        thread.setDaemon(true);
+        thread.start();
     }
 
     private void runAndRecordOutcome(Task task) throws IOException {
@@ -114,10 +122,13 @@ public final class MachineRun {
             report.putAll(new Report().put("error", String.valueOf(e.getMessage())));
             coordinator.tryCompletePhase(Phase.FAILED);
             throw e;
+        } finally {
+            report.recordLogs(processes.getLogDirectory());
         }
     }
 
-    private void joinRun() {
+    /** Returns the run's id. */
+    private String joinRun() {
         Report settings = describeSettings();
         report.putAll(new Report()
                 .put("settings", settings)
@@ -129,8 +140,9 @@ public final class MachineRun {
                 .put("machine_list_hash", addressHash)
                 .toJson());
         report.putAll(new Report().put("run_id", runId));
-        coordinator.completePhase(Phase.STARTED);
-        coordinator.waitForPhase(Phase.STARTED, machines.all());
+        report.switchStage(null);
+        coordinator.passBarrier(Phase.STARTED);
+        return runId;
     }
 
     private Report describeSettings() {
@@ -150,6 +162,8 @@ public final class MachineRun {
                 .put("worker_count", (long) hostCount * load.workerCount())
                 .put("client_count", (long) hostCount * load.workerCount() * load.clientsPerWorker())
                 .put("shard_count", processes.getShardCount())
+                .put("preempt", plan.preemption().signal().name().toLowerCase(Locale.ROOT))
+                .put("preempt_interval_seconds", plan.preemption().interval().toSeconds())
                 .put("store_profile", processes.getStoreProfile())
                 .put("custom_endpoint", machines.getStores().size() > 1);
     }

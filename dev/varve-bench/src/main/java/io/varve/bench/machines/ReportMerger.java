@@ -8,11 +8,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Merges the reports of a run. It reads only files, and gives the figures of an incomplete run too, with a failed verdict. */
 public final class ReportMerger {
@@ -27,16 +31,22 @@ public final class ReportMerger {
             "warmup_error_count",
             "violation_count",
             "verified_version_count",
+            "unattributed_version_count",
+            "ordered_reply_count",
             "sampled_block_count",
             "discarded_block_count",
             "sent_commit_count",
             "sent_conflict_count",
             "checked_commit_count");
 
+    private static final int MAX_LOG_MESSAGE_COUNT = 20;
+
     private final NavigableMap<Integer, Report> reports = new TreeMap<>();
     private final List<Report> problems = new ArrayList<>();
     private final Latencies commits = new Latencies();
     private final Latencies puts = new Latencies();
+    private final Latencies reads = new Latencies();
+    private final CommitTables commitTables = new CommitTables();
     private String runId = "";
 
     private ReportMerger() {}
@@ -75,6 +85,10 @@ public final class ReportMerger {
         if (!report.getText("store_put_p99_ms").isEmpty()) {
             mergeHistogram(puts, directory.resolve(MachineReport.STORE_PUT_HISTOGRAM));
         }
+        if (!report.getText("read_p99_ms").isEmpty()) {
+            mergeHistogram(reads, directory.resolve(MachineReport.READ_HISTOGRAM));
+        }
+        commitTables.addMachine(report, directory);
     }
 
     private void mergeHistogram(Latencies total, Path file) throws IOException {
@@ -100,7 +114,8 @@ public final class ReportMerger {
                         + (error.isEmpty() ? "" : ": " + error));
             }
             if (Boolean.parseBoolean(report.getText("node_exited"))) {
-                addProblem("The node of machine " + index + " exited during the load");
+                addProblem("The node of machine " + index + " exited during the load, with the codes "
+                        + report.getText("node_exit_codes"));
             }
             if (report.hasViolations()) {
                 addProblem("Machine " + index + " found violations: " + report.getText("violations"));
@@ -113,7 +128,7 @@ public final class ReportMerger {
             addProblem("The hosts sent %.0f commits, and checked %.0f"
                     .formatted(sumField("sent_commit_count"), sumField("checked_commit_count")));
         }
-        for (String field : List.of("failed_count", "uncertain_count")) {
+        for (String field : List.of("failed_count", "uncertain_count", "failed_read_count")) {
             if (sumField(field) > 0) {
                 addProblem("%s is %.0f; expected 0".formatted(field, sumField(field)));
             }
@@ -140,11 +155,18 @@ public final class ReportMerger {
                 .put("commit_max_ms", commits.getMillis(100))
                 .putAll(puts.toReport("store_put"))
                 .put("store_put_sample_count", puts.getCount())
-                .put("commit_to_put_p99_ratio", computeP99Ratio());
+                .put("commit_to_put_p99_ratio", computeP99Ratio())
+                .putAll(reads.toReport("read"))
+                .put("read_max_ms", reads.getMillis(100));
         SUMMED_COUNTS.forEach(field -> merged.put(field, (long) sumField(field)));
         return merged.put("max_generator_lateness_p99_ms", findMaximum("generator_lateness_p99_ms"))
                 .put("max_steal_share", findMaximum("steal_share"))
+                .put("max_clock_uncertainty_ms", findMaximum("clock_uncertainty_ms"))
+                .put("max_memory_utilization", findMaximum("memory_utilization"))
+                .put("max_simulator_overhead_p99_ms", findMaximum("simulator_overhead_p99_ms"))
+                .put("max_simulator_stored_mib", findMaximum("simulator_stored_mib"))
                 .put("run_id", runId)
+                .putAll(describeTime())
                 .putAll(reports.firstEntry().getValue().selectFields("settings"))
                 .put(
                         "machines",
@@ -161,6 +183,60 @@ public final class ReportMerger {
                                         "memory_utilization",
                                         "commit_p99_ms"))
                                 .toList());
+    }
+
+    private Report describeTime() {
+        ClusterTables cluster = new ClusterTables(List.copyOf(reports.values()));
+        Report settings = reports.firstEntry().getValue().getReport("settings");
+        double commitCount = sumField("acknowledged_count");
+        double seconds = settings.getNumber("duration_seconds");
+        return new Report()
+                .put("node_cpu_us_per_commit", 1e3 * cluster.sumCounter("node_cpu_ms") / commitCount)
+                .put("worker_cpu_us_per_commit", 1e3 * cluster.sumCounter("worker_cpu_ms") / commitCount)
+                .put("takeover_count", (long) cluster.sumCounter("takeovers"))
+                .put("store_requests_per_commit", cluster.sumCounters(SimulatorMeter.REQUEST_PREFIX) / commitCount)
+                .put("usd_per_million_commits", cluster.sumCounters(SimulatorMeter.MICRO_USD_PREFIX) / commitCount)
+                .put("phases", cluster.describeStages())
+                .put("last_machines", cluster.describeLastMachines())
+                .put("machine_time", cluster.describeWindow())
+                .put("saturation", countSaturatedMachines())
+                .put("node_threads", cluster.describeThreads(commitCount))
+                .put("store_requests", cluster.describeStoreRequests(seconds, commitCount))
+                .putAll(commitTables.toReport((int) settings.getNumber("host_count")))
+                .put(
+                        "preemptions",
+                        streamRows("preemptions")
+                                .sorted(Comparator.comparingDouble(row -> row.getNumber("second")))
+                                .toList())
+                .put("log_messages", countLogMessages());
+    }
+
+    private List<Report> countSaturatedMachines() {
+        return reports.values().stream()
+                .collect(Collectors.groupingBy(
+                        report -> ClusterTables.findRole(report) + ": " + report.getText("saturated"),
+                        TreeMap::new,
+                        Collectors.counting()))
+                .entrySet()
+                .stream()
+                .map(entry -> new Report().put("saturated", entry.getKey()).put("machine_count", entry.getValue()))
+                .toList();
+    }
+
+    private List<Report> countLogMessages() {
+        return streamRows("log_messages")
+                .collect(Collectors.groupingBy(
+                        row -> row.getText("message"), Collectors.summingLong(row -> (long) row.getNumber("count"))))
+                .entrySet()
+                .stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(MAX_LOG_MESSAGE_COUNT)
+                .map(entry -> new Report().put("count", entry.getValue()).put("message", entry.getKey()))
+                .toList();
+    }
+
+    private Stream<Report> streamRows(String field) {
+        return reports.values().stream().flatMap(report -> report.getReports(field).stream());
     }
 
     private double sumField(String field) {

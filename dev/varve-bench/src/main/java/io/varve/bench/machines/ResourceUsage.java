@@ -18,6 +18,10 @@ import java.util.stream.Stream;
  */
 final class ResourceUsage {
     private static final String NOT_SATURATED = "none";
+    private static final long START_NANOS = System.nanoTime();
+
+    /** /proc counts in hundredths of a second on every architecture that Java supports. */
+    private static final double TICK_MILLIS = 10;
 
     private static final Splitter WORDS =
             Splitter.on(CharMatcher.whitespace().or(CharMatcher.is(':'))).omitEmptyStrings();
@@ -40,7 +44,7 @@ final class ResourceUsage {
         }
     }
 
-    /** Totals since the boot, except for {@code memoryUtilization}. */
+    /** Totals since the boot, except for {@code memoryUtilization}. The kernel ticks are also busy, and the disk wait idle. */
     record Counters(
             long nanos,
             long busyTicks,
@@ -48,7 +52,22 @@ final class ResourceUsage {
             long stealTicks,
             long receivedBytes,
             long sentBytes,
-            double memoryUtilization) {}
+            double memoryUtilization,
+            long kernelTicks,
+            long diskWaitTicks,
+            long retransmitCount) {
+        void recordTotals(CounterTotals totals) {
+            totals.recordCounter("elapsed_ms", (nanos - START_NANOS) / 1e6);
+            totals.recordCounter("busy_ms", busyTicks * TICK_MILLIS);
+            totals.recordCounter("idle_ms", idleTicks * TICK_MILLIS);
+            totals.recordCounter("steal_ms", stealTicks * TICK_MILLIS);
+            totals.recordCounter("kernel_ms", kernelTicks * TICK_MILLIS);
+            totals.recordCounter("disk_wait_ms", diskWaitTicks * TICK_MILLIS);
+            totals.recordCounter("received_kib", receivedBytes / 1024.0);
+            totals.recordCounter("sent_kib", sentBytes / 1024.0);
+            totals.recordCounter("tcp_retransmits", (double) retransmitCount);
+        }
+    }
 
     private final Resource cpu = new Resource("cpu", "cpu_utilization", 0.9);
     private final Resource steal = new Resource("steal", "steal_share", 0.1);
@@ -76,7 +95,26 @@ final class ResourceUsage {
                 ticks[7],
                 findColumnMaximum(interfaces, 1),
                 findColumnMaximum(interfaces, 9),
-                1 - (double) findRow(memory, "MemAvailable")[0] / findRow(memory, "MemTotal")[0]);
+                1 - (double) findRow(memory, "MemAvailable")[0] / findRow(memory, "MemTotal")[0],
+                ticks[2] + ticks[5] + ticks[6],
+                ticks[4],
+                readRetransmitCount(procDirectory.resolve("net/snmp")));
+    }
+
+    /** The processors of one cloud differ in speed. */
+    static String readProcessorName(Path procDirectory) throws IOException {
+        return readRows(procDirectory.resolve("cpuinfo")).stream()
+                .filter(row -> row.indexOf("model") == 0 && row.indexOf("name") == 1)
+                .map(row -> String.join(" ", row.subList(2, row.size())))
+                .findFirst()
+                .orElse("");
+    }
+
+    /** The file has a row of names and a row of values for each protocol. */
+    private static long readRetransmitCount(Path file) throws IOException {
+        List<List<String>> rows =
+                readRows(file).stream().filter(row -> row.indexOf("Tcp") == 0).toList();
+        return Long.parseLong(rows.get(1).get(rows.get(0).indexOf("RetransSegs")));
     }
 
     void addInterval(Counters start, Counters end) {

@@ -3,22 +3,32 @@ package io.varve.bench.report;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Named figures in insertion order, printed as one JSON object or as a table. */
 public final class Report {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private final ObjectNode fields = JSON.createObjectNode();
+    private final ObjectNode fields;
+
+    public Report() {
+        this(JSON.createObjectNode());
+    }
+
+    private Report(ObjectNode fields) {
+        this.fields = fields;
+    }
 
     public static Report parseJson(String json) throws IOException {
-        Report report = new Report();
-        report.fields.setAll(JSON.readValue(json, ObjectNode.class));
-        return report;
+        return new Report(JSON.readValue(json, ObjectNode.class));
     }
 
     public Report put(String name, long value) {
@@ -64,6 +74,28 @@ public final class Report {
         return selection;
     }
 
+    public Report omitFields(String... names) {
+        Report selection = new Report().putAll(this);
+        selection.fields.remove(List.of(names));
+        return selection;
+    }
+
+    public List<String> listFields() {
+        return ImmutableList.copyOf(fields.fieldNames());
+    }
+
+    /** Returns an empty report if the field is absent. */
+    public Report getReport(String name) {
+        return fields.path(name) instanceof ObjectNode object ? new Report(object) : new Report();
+    }
+
+    /** Returns an empty list if the field is absent. */
+    public List<Report> getReports(String name) {
+        return Streams.stream(fields.path(name))
+                .map(row -> new Report((ObjectNode) row))
+                .toList();
+    }
+
     /** Returns NaN if the field is absent or null. */
     public double getNumber(String name) {
         return fields.path(name).isNumber() ? fields.path(name).doubleValue() : Double.NaN;
@@ -90,6 +122,44 @@ public final class Report {
         return rows.entrySet().stream()
                 .map(row -> row.getKey() + " ".repeat(width + 2 - row.getKey().length()) + row.getValue())
                 .collect(Collectors.joining("\n"));
+    }
+
+    /** Returns one table of the single figures, and one for each list that is not empty. */
+    public String toMarkdown() {
+        Map<String, String> figures = new LinkedHashMap<>();
+        List<String> lists = new ArrayList<>();
+        fields.properties().forEach(field -> {
+            if (field.getValue().isArray()) {
+                lists.add(field.getKey());
+            } else {
+                collectRows(field.getKey(), field.getValue(), figures);
+            }
+        });
+        StringBuilder text = new StringBuilder(formatTable(figures.entrySet().stream()
+                .map(figure -> new Report().put("figure", figure.getKey()).put("value", figure.getValue()))
+                .toList()));
+        lists.stream()
+                .filter(name -> !getReports(name).isEmpty())
+                .forEach(name ->
+                        text.append("\n### ").append(name).append("\n\n").append(formatTable(getReports(name))));
+        return text.toString();
+    }
+
+    private static String formatTable(List<Report> rows) {
+        List<String> columns = rows.stream()
+                .flatMap(row -> row.listFields().stream())
+                .distinct()
+                .toList();
+        StringBuilder text = new StringBuilder(formatRow(columns.stream()));
+        text.append("|---".repeat(columns.size())).append("|\n");
+        rows.forEach(row -> text.append(
+                formatRow(columns.stream().map(name -> row.fields.hasNonNull(name) ? row.getText(name) : ""))));
+        return text.toString();
+    }
+
+    private static String formatRow(Stream<String> cells) {
+        return cells.map(cell -> cell.replace("|", "\\|").replace('\n', ' '))
+                .collect(Collectors.joining(" | ", "| ", " |\n"));
     }
 
     private static void collectRows(String path, JsonNode node, Map<String, String> rows) {

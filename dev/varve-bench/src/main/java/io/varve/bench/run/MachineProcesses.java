@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.varve.bench.load.ClientDriver;
 import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.WorkerGroup;
 import io.varve.localcluster.JavaCommand;
 import io.varve.localcluster.JavaProcess;
 import io.varve.node.NodeCommand;
@@ -12,18 +14,36 @@ import io.varve.protocol.security.Credentials;
 import io.varve.simulator.StoreSimulatorCommand;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the one node or simulator that a machine contributes to a run on several machines. */
 public final class MachineProcesses {
     private final BenchOptions options;
     private final Path directory;
+    private final Path logDirectory;
 
-    public MachineProcesses(BenchOptions options) {
+    public MachineProcesses(BenchOptions options, @Nullable Path logDirectory) throws IOException {
         checkArgument(options.directory != null, "--dir is missing; it names the directory of this machine's report");
         this.options = options;
         this.directory = options.directory;
+        this.logDirectory = Files.createDirectories(Objects.requireNonNullElse(logDirectory, directory));
+    }
+
+    public Path getLogDirectory() {
+        return logDirectory;
+    }
+
+    /** A worker may grow to a quarter of the memory, so that it holds the commits of a long stall instead of failing them. */
+    public JavaCommand createWorkerCommand(LoadSpec load, Path logFile) {
+        long heapMib = Math.max(WorkerGroup.computeHeapMib(load), ClusterOptions.MEMORY_MIB / 4 / load.workerCount());
+        return new JavaCommand(ClientDriver.class.getName(), logFile)
+                .credentials(getCredentials())
+                .addJvmOptions(List.of("-Xmx" + heapMib + "m"))
+                .addArguments(List.of(directory.toString()));
     }
 
     public Path getDirectory() {
@@ -42,7 +62,7 @@ public final class MachineProcesses {
         return options.cluster.profileName;
     }
 
-    public JavaProcess startNode(String address, URI storeUri) throws IOException {
+    public JavaCommand createNodeCommand(String address, URI storeUri) throws IOException {
         return createCommand(NodeCommand.class, "node")
                 .simulatorCredentials("node")
                 .addJvmOptions(ClusterOptions.createHeapOptions(1))
@@ -52,8 +72,7 @@ public final class MachineProcesses {
                         "--listen=" + address,
                         "--advertise=" + address,
                         "--shards=" + getShardCount()))
-                .addArguments(options.cluster.nodeArguments)
-                .start();
+                .addArguments(options.cluster.nodeArguments);
     }
 
     /** {@code load} is the share of the load that this simulator stores. */
@@ -78,7 +97,7 @@ public final class MachineProcesses {
     private JavaCommand createCommand(Class<?> mainClass, String role) throws IOException {
         List<String> lines =
                 Resources.readLines(Resources.getResource(JavaCommand.class, role + ".jvm.options"), UTF_8);
-        return new JavaCommand(mainClass.getName(), directory.resolve(role + ".log"))
+        return new JavaCommand(mainClass.getName(), logDirectory.resolve(role + ".log"))
                 .addJvmOptions(
                         lines.stream().filter(line -> line.startsWith("-")).toList());
     }

@@ -1,5 +1,7 @@
 package io.varve.bench.verify;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.LoggedOperation;
 import io.varve.bench.load.LoggedOperation.Result;
@@ -11,12 +13,16 @@ import io.varve.client.VarveClient;
 import io.varve.client.VarveException;
 import io.varve.client.VersionInfo;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that the versions of one database and the commits sent to it explain each other. */
 final class DatabaseVerifier {
@@ -27,7 +33,16 @@ final class DatabaseVerifier {
     private final Traffic traffic;
     private final String name;
     private final List<LoggedOperation> commits;
+    private final List<LoggedOperation> reads;
     private final BlockSource blocks;
+    private final boolean hasLostLogs;
+
+    /** With lost logs, the content of each known commit, and of each version that was attributed to a lost one. */
+    private final Set<Long> usedHashes = new HashSet<>();
+
+    /** The live blocks of the versions that no known commit explains. */
+    private final Set<Long> unexplainedBlockIds = new HashSet<>();
+
     private final Map<Long, LoggedOperation> acknowledgedByVersion = new HashMap<>();
     private final Map<Long, LoggedOperation> uncertainByHash = new HashMap<>();
     private final Map<Long, LoggedOperation> appliedByVersion = new HashMap<>();
@@ -41,7 +56,11 @@ final class DatabaseVerifier {
             Traffic traffic,
             String name,
             List<LoggedOperation> commits,
-            BlockSource blocks) {
+            List<LoggedOperation> reads,
+            BlockSource blocks,
+            boolean hasLostLogs) {
+        this.reads = reads;
+        this.hasLostLogs = hasLostLogs;
         this.blocks = blocks;
         this.verification = verification;
         this.traffic = traffic;
@@ -63,6 +82,7 @@ final class DatabaseVerifier {
             if (head.getVersion() > baseVersion) {
                 verifyLiveBlocks(head);
             }
+            verifyOrder(head.getVersion());
             commits.stream()
                     .filter(commit -> commit.getResult() == Result.CONFLICT)
                     .forEach(this::verifyConflict);
@@ -73,6 +93,9 @@ final class DatabaseVerifier {
 
     private void indexCommits() {
         for (LoggedOperation commit : commits) {
+            if (hasLostLogs) {
+                usedHashes.add(commit.getContentHash());
+            }
             if (commit.isUncertain()) {
                 uncertainByHash.put(commit.getContentHash(), commit);
             } else if (commit.isAcknowledgedCommit()
@@ -130,24 +153,28 @@ final class DatabaseVerifier {
         }
         VersionInfo.Change change = manifest.changes().get(0);
         long blockId = change.firstBlockId();
-        if (commit == null || isSampled) {
-            Long hash = blocks.readBlock(database.getSnapshot(version), blockId)
+        Long sampledHash = null;
+        // The index has no hash of a typed block's rows.
+        if (isSampled || (commit == null && traffic.stress().appendsRows())) {
+            sampledHash = blocks.readBlock(database.getSnapshot(version), blockId)
                     .map(traffic::hashBlock)
                     .orElse(null);
-            (hash == null ? verification.discardedBlockCount : verification.sampledBlockCount).increment();
-            if (commit == null && hash == null) {
-                unidentifiedVersions.add(version);
-                return;
-            } else if (commit == null) {
-                // Removal lets an uncertain commit explain only one version, so a duplicate is a violation.
-                commit = uncertainByHash.remove(hash);
-            } else if (hash != null && hash != commit.getContentHash()) {
-                addViolation("block " + blockId + " has other bytes than were sent");
-            }
+            (sampledHash == null ? verification.discardedBlockCount : verification.sampledBlockCount).increment();
         }
         if (commit == null) {
-            addViolation("no acknowledged or uncertain commit explains version " + version);
-            return;
+            Long hash = sampledHash != null ? sampledHash : findIndexedHash(database, version, blockId);
+            if (hash == null) {
+                unidentifiedVersions.add(version);
+                return;
+            }
+            // Removal lets an uncertain commit explain only one version, so a duplicate is a violation.
+            commit = uncertainByHash.remove(hash);
+            if (commit == null) {
+                applyUnexplainedVersion(version, change, hash);
+                return;
+            }
+        } else if (sampledHash != null && sampledHash != commit.getContentHash()) {
+            addViolation("block " + blockId + " has other bytes than were sent");
         }
         List<Long> removedIds = commit.getRemovedBlockId() == 0 ? List.of() : List.of(commit.getRemovedBlockId());
         if ((commit.isAcknowledgedCommit() && commit.getBlockId() != blockId)
@@ -160,6 +187,37 @@ final class DatabaseVerifier {
         applyCommit(version, blockId, commit);
     }
 
+    private @Nullable Long findIndexedHash(Database database, long version, long blockId) {
+        return traffic.stress().appendsRows()
+                ? null
+                : Streams.stream(database.getSnapshot(version).findBlocks(LoadSpec.TABLE, List.of(blockId)))
+                        .map(DatabaseVerifier::parseContentHash)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** A lost log explains neither the content of a known commit, whatever its result was, nor the same content twice. */
+    private void applyUnexplainedVersion(long version, VersionInfo.Change change, long hash) {
+        if (hasLostLogs && usedHashes.add(hash)) {
+            verification.unattributedVersionCount.increment();
+        } else {
+            addViolation("no acknowledged or uncertain commit explains version " + version);
+        }
+        unexplainedBlockIds.add(change.firstBlockId());
+        change.removedBlockIds().forEach(unexplainedBlockIds::remove);
+    }
+
+    private void verifyOrder(long headVersion) {
+        List<LoggedOperation> replies = Stream.concat(commits.stream(), reads.stream())
+                .filter(LoggedOperation::showsVersion)
+                .toList();
+        verification.orderedReplyCount.add(replies.size());
+        RealTimeOrder.findViolations(replies).forEach(this::addViolation);
+        reads.stream()
+                .filter(read -> read.getShownVersion() > headVersion)
+                .forEach(read -> addViolation("version " + read.getShownVersion() + " was read, and is lost"));
+    }
+
     private void applyCommit(long version, long blockId, LoggedOperation commit) {
         appliedByVersion.put(version, commit);
         liveByBlockId.put(blockId, commit);
@@ -168,6 +226,9 @@ final class DatabaseVerifier {
 
     private void verifyLiveBlocks(Snapshot head) {
         for (BlockInfo block : head.listBlocks(LoadSpec.TABLE)) {
+            if (unexplainedBlockIds.remove(block.getId())) {
+                continue;
+            }
             LoggedOperation commit = liveByBlockId.remove(block.getId());
             if (commit == null && unidentifiedVersions.contains(block.getAddedVersion())) {
                 identifyVersion(block);
@@ -183,7 +244,8 @@ final class DatabaseVerifier {
         if (!unidentifiedVersions.isEmpty()) {
             uncertainByHash.values().forEach(commit -> liveByBlockId.remove(commit.getRemovedBlockId()));
         }
-        liveByBlockId.keySet().forEach(blockId -> addViolation("block " + blockId + " is missing"));
+        Sets.union(liveByBlockId.keySet(), unexplainedBlockIds)
+                .forEach(blockId -> addViolation("block " + blockId + " is missing"));
     }
 
     private void identifyVersion(BlockInfo block) {

@@ -27,6 +27,8 @@ public final class Verification {
     private final Queue<String> messages = new ConcurrentLinkedQueue<>();
     private final AtomicLong violationCount = new AtomicLong();
     final LongAdder versionCount = new LongAdder();
+    final LongAdder unattributedVersionCount = new LongAdder();
+    final LongAdder orderedReplyCount = new LongAdder();
     final LongAdder expiredVersionCount = new LongAdder();
     final LongAdder sampledBlockCount = new LongAdder();
     final LongAdder discardedBlockCount = new LongAdder();
@@ -35,7 +37,11 @@ public final class Verification {
     final LongAdder nominalBytes = new LongAdder();
 
     private interface DatabaseCheck {
-        void verifyDatabase(Verification verification, int databaseIndex, List<LoggedOperation> commits);
+        void verifyDatabase(
+                Verification verification,
+                int databaseIndex,
+                List<LoggedOperation> commits,
+                List<LoggedOperation> reads);
     }
 
     private Verification() {}
@@ -46,19 +52,34 @@ public final class Verification {
 
     public static Verification verifyDatabases(
             VarveClient reader, LoadSpec spec, List<OperationLog> logs, BlockSource blocks) {
-        return verifyDatabases(reader, spec, logs, blocks, index -> true);
+        return verifyDatabases(reader, spec, logs, blocks, index -> true, /* hasLostLogs= */ false);
     }
 
-    /** Verifies only the databases whose index satisfies {@code isSelected}. */
+    /**
+     * Verifies only the databases whose index satisfies {@code isSelected}.
+     *
+     * @param hasLostLogs whether some workers' logs are missing. A version whose content no known worker sent then counts as theirs
+     */
     public static Verification verifyDatabases(
-            VarveClient reader, LoadSpec spec, List<OperationLog> logs, BlockSource blocks, IntPredicate isSelected) {
+            VarveClient reader,
+            LoadSpec spec,
+            List<OperationLog> logs,
+            BlockSource blocks,
+            IntPredicate isSelected,
+            boolean hasLostLogs) {
         long[] baseVersions = spec.traffic().computeBaseVersions();
         return runChecks(
                 spec,
                 logs,
                 isSelected,
-                (verification, index, commits) -> new DatabaseVerifier(
-                                verification, spec.traffic(), spec.getDatabaseName(index), commits, blocks)
+                (verification, index, commits, reads) -> new DatabaseVerifier(
+                                verification,
+                                spec.traffic(),
+                                spec.getDatabaseName(index),
+                                commits,
+                                reads,
+                                blocks,
+                                hasLostLogs)
                         .verifyDatabase(reader, baseVersions[index]));
     }
 
@@ -73,7 +94,7 @@ public final class Verification {
                 spec,
                 logs,
                 index -> true,
-                (verification, index, commits) -> new CompactedTableVerifier(
+                (verification, index, commits, reads) -> new CompactedTableVerifier(
                                 verification, spec.traffic(), spec.getDatabaseName(index), commits)
                         .verifyTable(reader, truncations[index]));
     }
@@ -81,13 +102,14 @@ public final class Verification {
     private static Verification runChecks(
             LoadSpec spec, List<OperationLog> logs, IntPredicate isSelected, DatabaseCheck check) {
         Verification verification = new Verification();
-        List<List<LoggedOperation>> commits = Stream.<List<LoggedOperation>>generate(ArrayList::new)
-                .limit(spec.traffic().databaseCount())
-                .toList();
+        List<List<LoggedOperation>> commits = createListsByDatabase(spec);
+        List<List<LoggedOperation>> reads = createListsByDatabase(spec);
         for (OperationLog log : logs) {
             for (LoggedOperation operation : log) {
                 if (operation.isCommit()) {
                     commits.get(operation.getDatabaseIndex()).add(operation);
+                } else if (operation.showsVersion()) {
+                    reads.get(operation.getDatabaseIndex()).add(operation);
                 } else if (operation.getResult() == Result.INCORRECT) {
                     verification.addViolation(
                             spec.getDatabaseName(operation.getDatabaseIndex()),
@@ -100,13 +122,20 @@ public final class Verification {
             IntStream.range(0, commits.size())
                     .filter(isSelected)
                     .mapToObj(index -> CompletableFuture.runAsync(
-                            () -> check.verifyDatabase(verification, index, commits.get(index)), executor))
+                            () -> check.verifyDatabase(verification, index, commits.get(index), reads.get(index)),
+                            executor))
                     .toList()
                     .forEach(CompletableFuture::join);
         } finally {
             executor.shutdownNow();
         }
         return verification;
+    }
+
+    private static List<List<LoggedOperation>> createListsByDatabase(LoadSpec spec) {
+        return Stream.<List<LoggedOperation>>generate(ArrayList::new)
+                .limit(spec.traffic().databaseCount())
+                .toList();
     }
 
     /** Describes the first few violations. */
@@ -123,6 +152,8 @@ public final class Verification {
         return new Report()
                 .put("violation_count", violationCount.get())
                 .put("verified_version_count", versionCount.sum())
+                .put("unattributed_version_count", unattributedVersionCount.sum())
+                .put("ordered_reply_count", orderedReplyCount.sum())
                 .put("expired_version_count", expiredVersionCount.sum())
                 .put("sampled_block_count", sampledBlockCount.sum())
                 .put("discarded_block_count", discardedBlockCount.sum())

@@ -24,7 +24,10 @@ class ResourceUsageTest {
                   tun0: 600 1 0 0 0 0 0 0 200 1
                 """);
 
-        assertThat(ResourceUsage.readCounters(directory, 5)).isEqualTo(new Counters(5, 103, 24, 128, 700, 300, 0.75));
+        Files.writeString(
+                directory.resolve("net/snmp"), "Ip: RetransSegs\nIp: 1\nTcp: MaxConn RetransSegs\nTcp: -1 77\n");
+        assertThat(ResourceUsage.readCounters(directory, 5))
+                .isEqualTo(new Counters(5, 103, 24, 128, 700, 300, 0.75, 100, 16, 77));
     }
 
     @ParameterizedTest
@@ -47,9 +50,18 @@ class ResourceUsageTest {
             String expected) {
         ResourceUsage usage = new ResourceUsage(/* linkMbitPerSecond= */ 8);
         usage.addInterval(
-                new Counters(0, 0, 0, 0, 0, 0, 0),
+                new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
                 new Counters(
-                        1_000_000_000, busyTicks, idleTicks, stealTicks, receivedBytes, sentBytes, memoryUtilization));
+                        1_000_000_000,
+                        busyTicks,
+                        idleTicks,
+                        stealTicks,
+                        receivedBytes,
+                        sentBytes,
+                        memoryUtilization,
+                        0,
+                        0,
+                        0));
 
         assertThat(usage.toReport().getText("saturated")).isEqualTo(expected);
     }

@@ -1,0 +1,43 @@
+package io.varve.bench.machines;
+
+import io.varve.bench.report.Report;
+import io.varve.simulator.Counters;
+import io.varve.simulator.KeyClass;
+import io.varve.simulator.SimulatorControl;
+import java.net.URI;
+import java.util.Locale;
+
+/** Reads a simulator's requests, without those of the reference writes. */
+final class SimulatorMeter implements MachineReport.Meter {
+    static final String REQUEST_PREFIX = "store_requests:";
+    static final String KIB_PREFIX = "store_kib:";
+    static final String MICRO_USD_PREFIX = "store_micro_usd:";
+
+    private final SimulatorControl simulator;
+
+    SimulatorMeter(URI simulatorUri) {
+        simulator = new SimulatorControl(simulatorUri);
+    }
+
+    @Override
+    public void recordCounters(CounterTotals totals) {
+        for (Counters.Row row : simulator.getCounters().requests()) {
+            if (row.keyClass() != KeyClass.REFERENCE) {
+                String name = (row.operation() + " " + row.keyClass()).toLowerCase(Locale.ROOT);
+                totals.recordCounter(REQUEST_PREFIX + name, (double) row.requestCount());
+                totals.recordCounter(KIB_PREFIX + name, row.byteCount() / 1024.0);
+                totals.recordCounter(
+                        MICRO_USD_PREFIX + name,
+                        row.requestCount() * row.operation().getUsdPerMillionRequests());
+            }
+        }
+    }
+
+    /** Describes how late the simulator's responses were since its start, and its contents. */
+    Report describeSimulator() {
+        Counters counters = simulator.getCounters();
+        return new Report()
+                .put("simulator_overhead_p99_ms", counters.overhead().p99Millis())
+                .put("simulator_stored_mib", counters.storedBytes() >> 20);
+    }
+}

@@ -1,0 +1,111 @@
+package io.varve.bench.profile;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.varve.bench.report.Report;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The latencies, stage times and errors of a set of commits. Its histogram is exact to only 1%, because a machine's report has
+ * hundreds of them.
+ */
+public final class CommitGroup {
+    /** The bucket of a commit that failed or is uncertain, and so counts as infinitely slow. */
+    static final int FAILED_BUCKET = 9999;
+
+    private static final double BUCKETS_PER_DOUBLING = 32;
+
+    /** One hour stands for infinity, as in all reports. */
+    private static final double FAILED_MILLIS = 3_600_000;
+
+    private static final int NAMED_STAGE_COUNT = 4;
+
+    @JsonProperty
+    private final NavigableMap<Integer, Long> countsByBucket = new TreeMap<>();
+
+    @JsonProperty
+    private final Map<String, Long> countsByEvent = new TreeMap<>();
+
+    /** The sum over the timed commits, for each {@link CommitStage}. */
+    @JsonProperty
+    private long[] stageMicros = new long[CommitStage.values().length];
+
+    @JsonProperty
+    private long timedCount;
+
+    static int findBucket(long micros) {
+        return (int) (Math.log((double) Math.max(1, micros)) / Math.log(2) * BUCKETS_PER_DOUBLING);
+    }
+
+    void addLatency(int bucket) {
+        countsByBucket.merge(bucket, 1L, Long::sum);
+    }
+
+    void addStages(long[] micros, long commitCount) {
+        Arrays.setAll(stageMicros, index -> stageMicros[index] + micros[index]);
+        timedCount += commitCount;
+    }
+
+    void addEvent(String event) {
+        countsByEvent.merge(event, 1L, Long::sum);
+    }
+
+    public CommitGroup addGroup(CommitGroup other) {
+        other.countsByBucket.forEach((bucket, count) -> countsByBucket.merge(bucket, count, Long::sum));
+        other.countsByEvent.forEach((event, count) -> countsByEvent.merge(event, count, Long::sum));
+        addStages(other.stageMicros, other.timedCount);
+        return this;
+    }
+
+    public long countCommits() {
+        return countsByBucket.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    Map<String, Long> listEvents() {
+        return countsByEvent;
+    }
+
+    public Report toReport() {
+        return new Report()
+                .put("commit_count", countCommits())
+                .put("error_count", countsByBucket.getOrDefault(FAILED_BUCKET, 0L))
+                .put("p50_ms", computeMillis(50))
+                .put("p99_ms", computeMillis(99))
+                .put(
+                        "longest_stages_mean_ms",
+                        Arrays.stream(CommitStage.values())
+                                .sorted(Comparator.comparingDouble(this::computeMeanMillis)
+                                        .reversed())
+                                .limit(timedCount == 0 ? 0 : NAMED_STAGE_COUNT)
+                                .map(stage -> stage.getField() + " " + Math.round(computeMeanMillis(stage)))
+                                .collect(Collectors.joining(", ")));
+    }
+
+    /** Returns NaN without commits. */
+    public double computeMillis(double percentile) {
+        double remainingCount = countCommits() * percentile / 100;
+        for (Map.Entry<Integer, Long> bucket : countsByBucket.entrySet()) {
+            remainingCount -= bucket.getValue();
+            if (remainingCount <= 0) {
+                return bucket.getKey() == FAILED_BUCKET
+                        ? FAILED_MILLIS
+                        : Math.pow(2, (bucket.getKey() + 0.5) / BUCKETS_PER_DOUBLING) / 1e3;
+            }
+        }
+        return Double.NaN;
+    }
+
+    // The writer and the reader of a profile are the same build.
+    @SuppressWarnings("EnumOrdinal")
+    double computeMeanMillis(CommitStage stage) {
+        return stageMicros[stage.ordinal()] / 1e3 / timedCount;
+    }
+
+    long countTimedCommits() {
+        return timedCount;
+    }
+}
