@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -67,9 +69,19 @@ class MachineCommandTest {
         assertThat(merged.getNumber("verified_version_count"))
                 .isEqualTo(merged.getNumber("sent_commit_count") - merged.getNumber("sent_conflict_count"));
         assertThat(merged.getNumber("sampled_block_count")).isPositive();
-        // The first host verifies the busiest database, to which all hosts commit.
-        assertThat(readReport(1).getNumber("checked_commit_count"))
-                .isGreaterThan(readReport(1).getNumber("sent_commit_count"));
+        // One host verifies the busiest database, to which all hosts commit.
+        assertThat(Stream.of(readReport(1), readReport(2), readReport(4)))
+                .anyMatch(host -> host.getNumber("checked_commit_count") > host.getNumber("sent_commit_count"));
+        assertThat(merged.getNumber("ordered_reply_count")).isGreaterThan(merged.getNumber("verified_version_count"));
+        assertThat(merged.getReports("phases")).hasSize(8).allMatch(phase -> phase.getNumber("last_finished_s") > 0);
+        assertThat(Stream.of("node_cpu_us_per_commit", "usd_per_million_commits")
+                        .map(merged::getNumber))
+                .allMatch(figure -> figure > 0);
+        Map<String, Double> stageMillis = merged.getReports("commit_stages").stream()
+                .collect(Collectors.toMap(row -> row.getText("stage"), row -> row.getNumber("typical_ms")));
+        assertThat(stageMillis.values()).allMatch(millis -> millis >= 0);
+        // The simulator delays each write.
+        assertThat(stageMillis.get("store_write")).isGreaterThan(10);
         assertThat(readReport(1).getText("endpoints")).startsWith("varve://");
         assertThat(readReport(3).getNumber("cpu_utilization")).isPositive();
 
@@ -122,6 +134,31 @@ class MachineCommandTest {
         assertThat(merged.toJson()).contains("Machine 2 stopped while loading", "Machine 1 stopped while draining");
         assertThat(merged.getNumber("acknowledged_count")).isPositive();
         assertThat(readReport(2).getNumber("memory_utilization")).isPositive();
+    }
+
+    @Tag("slow")
+    @Test
+    void survivorsAreVerifiedAfterAPreemptionAndTheLossOfAHost() throws IOException {
+        startMachines("--duration 20s --preempt kill --preempt-interval 6s", "store", "host", "host", "host");
+        waitForState(3, "loading");
+        try (VarveClient client = VarveClient.builder()
+                .endpoints(readReport(1).getText("endpoints"))
+                .build()) {
+            // With three hosts at equal rates, all but one run in 100,000 has a commit of the third among these.
+            Polling.waitUntil(
+                    "30 commits",
+                    TIMEOUT,
+                    () -> client.getDatabase("bench-0").getSnapshot().getVersion() >= 30);
+        }
+        machines.remove(3).kill();
+        waitForSuccess();
+
+        Report merged = mergeReports(1, "--max-p99-ratio=100000", 0, 1, 2, 3);
+        assertThat(merged.toJson()).contains("Machine 3 stopped while loading").doesNotContain("exited during");
+        assertThat(merged.getNumber("violation_count")).isZero();
+        assertThat(merged.getNumber("checked_commit_count")).isEqualTo(merged.getNumber("sent_commit_count"));
+        assertThat(merged.getNumber("unattributed_version_count")).isPositive();
+        assertThat(merged.getReports("preemptions")).isNotEmpty();
     }
 
     @Tag("slow")

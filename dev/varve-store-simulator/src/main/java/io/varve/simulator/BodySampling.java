@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Saves memory in a long run: of the objects that hold only blocks, one in {@code interval} keeps its body. After {@code
- * delay}, the others keep only their size, time and content hash. The delay lets a writer read its own write back.
+ * delay}, the others keep only their size, time, content hash and last bytes. The delay lets a writer read its own write back.
  */
 public record BodySampling(int interval, Duration delay) {
     /** The S3 error code of a GetObject whose body was discarded. */

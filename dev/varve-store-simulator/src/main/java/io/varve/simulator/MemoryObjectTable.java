@@ -43,7 +43,7 @@ final class MemoryObjectTable extends ObjectTable {
     private void discardBody(String path, StoredObject object) {
         synchronized (getPathLock(path)) {
             if (object.equals(getObject(path))) {
-                Body discarded = new DiscardedBody(object.body().getSize());
+                Body discarded = new DiscardedBody(object.body());
                 setEntry(
                         path,
                         new StoredObject(discarded, object.contentHash(), object.modifiedMillis(), object.checksum()));

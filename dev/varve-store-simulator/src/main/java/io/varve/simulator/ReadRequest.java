@@ -44,15 +44,17 @@ record ReadRequest(
         if (ifNoneMatch != null && object.matchesEtag(ifNoneMatch)) {
             return new Response(304).setHeader("ETag", object.getEtag());
         }
-        if (operation == Operation.GET && object.body() instanceof DiscardedBody) {
+        int size = object.body().getSize();
+        Range range = parseRange(size);
+        if (operation == Operation.GET
+                && object.body() instanceof DiscardedBody discarded
+                && (range == null || !discarded.keepsBytesFrom(range.start()))) {
             return new S3Error(
                             BodySampling.ERROR_STATUS,
                             BodySampling.ERROR_CODE,
                             "The simulator discarded the body of " + key + ", because of --body-sample-interval")
                     .toResponse();
         }
-        int size = object.body().getSize();
-        Range range = parseRange(size);
         if (range == null) {
             return readObject(200, object, 0, size);
         }

@@ -37,6 +37,17 @@ class BodySamplingTest extends SimulatorTestBase {
     }
 
     @Test
+    void footerOfADiscardedObjectStaysReadable() throws Exception {
+        restartSimulator(createConfig().bodySampling(DISCARD_AT_ONCE));
+        putObject(PACK_KEY, "x".repeat(1000) + "footer");
+        waitUntil(() -> getObject(PACK_KEY).status() != 200);
+
+        assertThat(getObject(PACK_KEY, "Range: bytes=-7").body()).asString().isEqualTo("xfooter");
+        assertThat(getObject(PACK_KEY, "Range: bytes=-128").status()).isEqualTo(206);
+        assertError(getObject(PACK_KEY, "Range: bytes=-129"), 410, "BodyDiscarded");
+    }
+
+    @Test
     void bodyIsReadableUntilTheDelayEnds() throws IOException {
         restartSimulator(createConfig().bodySampling(new BodySampling(Integer.MAX_VALUE, Duration.ofHours(1))));
         putObject(PACK_KEY, "bytes");

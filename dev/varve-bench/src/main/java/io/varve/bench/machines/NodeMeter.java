@@ -1,6 +1,5 @@
 package io.varve.bench.machines;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads the CPU time of a node's threads from /proc, and some of its metrics. */
@@ -22,7 +22,7 @@ final class NodeMeter implements MachineReport.Meter {
     static final String THREAD_WAIT_PREFIX = "thread_wait_ms:";
 
     private static final int TIMEOUT_MILLIS = 1000;
-    private static final CharMatcher THREAD_NUMBER = CharMatcher.anyOf("0123456789#- \n");
+    private static final Pattern THREAD_NUMBER = Pattern.compile("([-#]\\d*)+$");
 
     private static final Map<String, String> COUNTERS_BY_METRIC = Map.of(
             "varve_takeovers_total", "takeovers",
@@ -82,7 +82,9 @@ final class NodeMeter implements MachineReport.Meter {
 
     private static void recordThread(CounterTotals totals, Path thread) {
         try {
-            String name = THREAD_NUMBER.trimTrailingFrom(Files.readString(thread.resolve("comm")));
+            String name = THREAD_NUMBER
+                    .matcher(Files.readString(thread.resolve("comm")).strip())
+                    .replaceAll("");
             List<String> nanos = Splitter.on(' ').splitToList(Files.readString(thread.resolve("schedstat")));
             totals.recordCounter(THREAD_CPU_PREFIX + name, thread.toString(), Long.parseLong(nanos.get(0)) / 1e6);
             totals.recordCounter(THREAD_WAIT_PREFIX + name, thread.toString(), Long.parseLong(nanos.get(1)) / 1e6);

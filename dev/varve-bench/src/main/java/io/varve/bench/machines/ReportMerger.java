@@ -137,7 +137,8 @@ public final class ReportMerger {
             addProblem(
                     "commit_to_put_p99_ratio is unknown: there are no samples, or over 1% of the reference writes failed");
         } else if (computeP99Ratio() > maxP99Ratio) {
-            addProblem("commit_to_put_p99_ratio is " + computeP99Ratio() + "; expected at most " + maxP99Ratio);
+            addProblem("commit_to_put_p99_ratio is " + Math.round(100 * computeP99Ratio()) / 100.0
+                    + "; expected at most " + maxP99Ratio);
         }
     }
 

@@ -10,14 +10,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * The latencies, stage times and errors of a set of commits. Its histogram is exact to only 1%, because a machine's report has
+ * The latencies, stage times and errors of a set of commits. Its histogram is exact to only 2%, because a machine's report has
  * hundreds of them.
  */
 public final class CommitGroup {
     /** The bucket of a commit that failed or is uncertain, and so counts as infinitely slow. */
     static final int FAILED_BUCKET = 9999;
 
-    private static final double BUCKETS_PER_DOUBLING = 32;
+    private static final double BUCKETS_PER_DOUBLING = 16;
 
     /** One hour stands for infinity, as in all reports. */
     private static final double FAILED_MILLIS = 3_600_000;

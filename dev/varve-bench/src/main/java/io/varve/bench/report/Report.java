@@ -152,9 +152,12 @@ public final class Report {
                 .toList();
         StringBuilder text = new StringBuilder(formatRow(columns.stream()));
         text.append("|---".repeat(columns.size())).append("|\n");
-        rows.forEach(row -> text.append(
-                formatRow(columns.stream().map(name -> row.fields.hasNonNull(name) ? row.getText(name) : ""))));
+        rows.forEach(row -> text.append(formatRow(columns.stream().map(name -> formatCell(row.fields.path(name))))));
         return text.toString();
+    }
+
+    private static String formatCell(JsonNode value) {
+        return value.isDouble() ? value.decimalValue().stripTrailingZeros().toPlainString() : value.asText("");
     }
 
     private static String formatRow(Stream<String> cells) {

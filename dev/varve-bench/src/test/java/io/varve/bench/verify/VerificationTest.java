@@ -236,6 +236,55 @@ class VerificationTest {
     }
 
     @Test
+    void detectsReadThatMissesAnEarlierReply() {
+        commitAndLog("first").setInterval(0, 10);
+        commitAndLog("second").setInterval(20, 100);
+        logRead(2, 30, 40);
+        logRead(1, 35, 50);
+        assertThat(verifyLog().getMessages()).isEmpty();
+
+        logRead(1, 41, 50);
+        assertViolation("a LATEST_VERSION_READ returned version 1, though it was sent after a reply with version 2");
+    }
+
+    @Test
+    void detectsCommitThatIsOrderedBeforeAnEarlierOne() {
+        commitAndLog("sent last").setInterval(20, 30);
+        commitAndLog("acknowledged first").setInterval(0, 10);
+        assertViolation("a COMMIT returned version 1, though it was sent after a reply with version 2");
+    }
+
+    @Test
+    void detectsLossOfAVersionThatOnlyAReadHasShown() {
+        logCommit("lost", Result.UNCERTAIN);
+        logRead(1, 10, 20);
+        assertViolation("version 1 was read, and is lost");
+    }
+
+    @Test
+    void lostLogExplainsOnlyContentThatIsNew() {
+        long blockId = buildCommit("of a lost worker").commit().firstBlockId();
+        commitAndLog("known");
+        buildCommit("its replacement").removeBlock(LoadSpec.TABLE, blockId).commit();
+        assertThat(verifyWithLostLogs().getMessages()).isEmpty();
+        assertThat(verifyWithLostLogs().toReport().getNumber("unattributed_version_count"))
+                .isEqualTo(2);
+
+        buildCommit("known").commit();
+        buildCommit("of a lost worker").commit();
+        logCommit("plain error", Result.FAILED);
+        buildCommit("plain error").commit();
+        logCommit("lost", Result.SUCCEEDED).setReceipt(7, 7);
+        assertThat(verifyWithLostLogs().getMessages())
+                .map(message -> message.substring(message.indexOf(": ") + 2))
+                .containsExactly(
+                        "no acknowledged or uncertain commit explains version 4",
+                        "no acknowledged or uncertain commit explains version 5",
+                        "no acknowledged or uncertain commit explains version 6",
+                        "acknowledged version 7 is lost");
+    }
+
+    @Test
     void detectsMissingDatabase() {
         varve.getClient().dropDatabase(database.getName());
         assertViolation("a read failed");
@@ -249,6 +298,18 @@ class VerificationTest {
 
     private Verification verifyLog() {
         return Verification.verifyDatabases(varve.getClient(), spec, List.of(log));
+    }
+
+    private Verification verifyWithLostLogs() {
+        return Verification.verifyDatabases(
+                varve.getClient(), spec, List.of(log), BlockSource.NONE, index -> true, /* hasLostLogs= */ true);
+    }
+
+    private void logRead(long version, long sendMicros, long completionMicros) {
+        LoggedOperation read = log.appendOperation();
+        read.setSchedule(Kind.LATEST_VERSION_READ, sendMicros, 0);
+        read.setObservedVersion(version);
+        read.setResult(Result.SUCCEEDED, completionMicros);
     }
 
     private CommitBuilder buildCommit(String content) {
