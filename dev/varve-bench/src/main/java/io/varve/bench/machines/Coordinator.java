@@ -100,9 +100,10 @@ final class Coordinator implements AutoCloseable {
 
     List<Machine> waitForRelease(Phase phase) {
         long startNanos = System.nanoTime();
-        Optional<List<Machine>> members;
-        while ((members = readRelease(phase)).isEmpty()) {
+        Optional<List<Machine>> members = readRelease(phase);
+        while (members.isEmpty()) {
             pauseOrTimeOut(startNanos, "all machines to be " + phase);
+            members = readRelease(phase);
         }
         return members.get();
     }

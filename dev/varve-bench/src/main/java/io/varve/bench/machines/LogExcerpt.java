@@ -3,9 +3,6 @@ package io.varve.bench.machines;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import io.varve.bench.report.Report;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -14,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -35,7 +34,7 @@ final class LogExcerpt {
     private static final Pattern TIMESTAMP_AND_FIELDS = Pattern.compile("^\\d\\S+Z | \\w+=.*");
     private static final Pattern VALUE = Pattern.compile("[^\\s(]*\\d[^\\s,)]*([, ]+[^\\s(]*\\d[^\\s,)]*)*");
 
-    private final Multiset<String> kinds = HashMultiset.create();
+    private final Map<String, Integer> countsByKind = new TreeMap<>();
     private final StringBuilder excerpt = new StringBuilder();
 
     private LogExcerpt() {}
@@ -61,17 +60,18 @@ final class LogExcerpt {
                 new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(excerptFile)), ISO_8859_1)) {
             output.append(logs.excerpt);
         }
-        return Multisets.copyHighestCountFirst(logs.kinds).entrySet().stream()
-                .filter(kind -> !kind.getElement().startsWith("\t"))
+        return logs.countsByKind.entrySet().stream()
+                .filter(kind -> !kind.getKey().startsWith("\t"))
+                .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
                 .limit(MAX_REPORTED_KIND_COUNT)
-                .map(kind -> new Report().put("message", kind.getElement()).put("count", kind.getCount()))
+                .map(kind -> new Report().put("message", kind.getKey()).put("count", kind.getValue()))
                 .toList();
     }
 
     private void addLine(String line) {
         String message = TIMESTAMP_AND_FIELDS.matcher(line).replaceAll("");
         String kind = Ascii.truncate(VALUE.matcher(message).replaceAll("#"), MAX_KIND_LENGTH, "");
-        int number = kinds.add(kind, 1) + 1;
+        int number = countsByKind.merge(kind, 1, Integer::sum);
         if ((number <= FIRST_LINE_COUNT || Integer.bitCount(number) == 1) && excerpt.length() < MAX_CHARACTER_COUNT) {
             excerpt.append(line).append('\n');
         }

@@ -32,6 +32,7 @@ public final class CommitProfile {
      * @param micros its latency, or -1 if it failed or is uncertain
      * @param stageMicros for each {@link CommitStage}, or null if the response had no timing
      */
+    @SuppressWarnings("ArrayRecordComponent") // Nothing compares two commits.
     public record Commit(
             int second,
             boolean isToBusiestDatabase,
@@ -145,7 +146,7 @@ public final class CommitProfile {
     private double computeMeanMillis(double lowQuantile, double highQuantile, CommitStage... stages) {
         long totalCount = sumWindow().countTimedCommits();
         double weightedMillis = 0;
-        long rank = 0;
+        double rank = 0;
         for (CommitGroup group : latencyBuckets.values()) {
             double startRank = Math.max(rank, lowQuantile * totalCount);
             rank += group.countTimedCommits();

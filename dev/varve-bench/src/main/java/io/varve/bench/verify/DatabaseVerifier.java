@@ -153,16 +153,11 @@ final class DatabaseVerifier {
         }
         VersionInfo.Change change = manifest.changes().get(0);
         long blockId = change.firstBlockId();
-        Long sampledHash = null;
-        // The index has no hash of a typed block's rows.
-        if (isSampled || (commit == null && traffic.stress().appendsRows())) {
-            sampledHash = blocks.readBlock(database.getSnapshot(version), blockId)
-                    .map(traffic::hashBlock)
-                    .orElse(null);
-            (sampledHash == null ? verification.discardedBlockCount : verification.sampledBlockCount).increment();
-        }
         if (commit == null) {
-            Long hash = sampledHash != null ? sampledHash : findIndexedHash(database, version, blockId);
+            // The index has no hash of a typed block's rows.
+            Long hash =
+                    isSampled || traffic.stress().appendsRows() ? readContentHash(database, version, blockId) : null;
+            hash = hash != null ? hash : findIndexedHash(database, version, blockId);
             if (hash == null) {
                 unidentifiedVersions.add(version);
                 return;
@@ -173,8 +168,14 @@ final class DatabaseVerifier {
                 applyUnexplainedVersion(version, change, hash);
                 return;
             }
-        } else if (sampledHash != null && sampledHash != commit.getContentHash()) {
-            addViolation("block " + blockId + " has other bytes than were sent");
+        } else if (isSampled) {
+            long sentHash = commit.getContentHash();
+            verification.startSample(name, () -> {
+                Long hash = readContentHash(database, version, blockId);
+                if (hash != null && hash != sentHash) {
+                    addViolation("block " + blockId + " has other bytes than were sent");
+                }
+            });
         }
         List<Long> removedIds = commit.getRemovedBlockId() == 0 ? List.of() : List.of(commit.getRemovedBlockId());
         if ((commit.isAcknowledgedCommit() && commit.getBlockId() != blockId)
@@ -185,6 +186,15 @@ final class DatabaseVerifier {
             addViolation("version " + version + " has the stale expected version " + commit.getExpectedVersion());
         }
         applyCommit(version, blockId, commit);
+    }
+
+    /** Returns null if the simulator has discarded the block. Thread-safe. */
+    private @Nullable Long readContentHash(Database database, long version, long blockId) {
+        Long hash = blocks.readBlock(database.getSnapshot(version), blockId)
+                .map(traffic::hashBlock)
+                .orElse(null);
+        (hash == null ? verification.discardedBlockCount : verification.sampledBlockCount).increment();
+        return hash;
     }
 
     private @Nullable Long findIndexedHash(Database database, long version, long blockId) {

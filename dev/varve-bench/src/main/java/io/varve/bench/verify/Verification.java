@@ -6,6 +6,7 @@ import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.load.OperationLog;
 import io.varve.bench.report.Report;
 import io.varve.client.VarveClient;
+import io.varve.client.VarveException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -25,6 +26,8 @@ public final class Verification {
     private static final int MAX_MESSAGE_COUNT = 20;
 
     private final Queue<String> messages = new ConcurrentLinkedQueue<>();
+    private final ExecutorService sampleExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
+    private final Queue<CompletableFuture<Void>> samples = new ConcurrentLinkedQueue<>();
     private final AtomicLong violationCount = new AtomicLong();
     final LongAdder versionCount = new LongAdder();
     final LongAdder unattributedVersionCount = new LongAdder();
@@ -126,7 +129,9 @@ public final class Verification {
                             executor))
                     .toList()
                     .forEach(CompletableFuture::join);
+            verification.samples.forEach(CompletableFuture::join);
         } finally {
+            verification.sampleExecutor.shutdownNow();
             executor.shutdownNow();
         }
         return verification;
@@ -159,6 +164,19 @@ public final class Verification {
                 .put("discarded_block_count", discardedBlockCount.sum())
                 .put("unverified_table_count", unverifiedTableCount.sum())
                 .put("stored_to_nominal_size_ratio", getStoredToNominalRatio());
+    }
+
+    /** A sample takes several store requests in sequence, and the busiest database has thousands. */
+    void startSample(String database, Runnable check) {
+        samples.add(CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        check.run();
+                    } catch (VarveException e) {
+                        addViolation(database, "a read failed: " + e.getMessage());
+                    }
+                },
+                sampleExecutor));
     }
 
     void addViolation(String database, String message) {
