@@ -307,6 +307,7 @@ public final class VarveClient implements AutoCloseable {
         private Duration timeout = Duration.ofSeconds(60);
         private Duration connectTimeout = Duration.ofSeconds(10);
         private long maxPendingBytes = Runtime.getRuntime().maxMemory() / 4;
+        private @Nullable Duration maxBlockTime;
         private Credentials credentials = Credentials.NONE;
         private @Nullable RequestHandler readFallback;
         private @Nullable Transport transport;
@@ -355,10 +356,22 @@ public final class VarveClient implements AutoCloseable {
             return this;
         }
 
-        /** Limits the memory of pending requests. Beyond it, a new call displaces commits that wait for an overloaded node, or else fails. The default is a quarter of the heap. */
+        /**
+         * Limits the memory of pending requests. Beyond it, a commit waits for at most {@link #maxBlockTime}. A new call then
+         * displaces commits that wait for an overloaded node, or else fails. The default is a quarter of the heap.
+         */
         public Builder maxPendingBytes(long maxPendingBytes) {
             checkArgument(maxPendingBytes > 0, "maxPendingBytes %s is not positive", maxPendingBytes);
             this.maxPendingBytes = maxPendingBytes;
+            return this;
+        }
+
+        /**
+         * Sets how long after the start of a burst a commit, even an asynchronous one, may block its caller until pending calls
+         * hold less than {@link #maxPendingBytes}. The default is a third of the timeout. Zero suits callers on an event loop.
+         */
+        public Builder maxBlockTime(Duration maxBlockTime) {
+            this.maxBlockTime = maxBlockTime.isZero() ? maxBlockTime : checkTimeout("maxBlockTime", maxBlockTime);
             return this;
         }
 
@@ -403,7 +416,13 @@ public final class VarveClient implements AutoCloseable {
                 clientEnvironment = systemEnvironment;
             }
             OperationFactory.Options options = new OperationFactory.Options(
-                    cluster.endpoints(), timeout, connectTimeout, maxPendingBytes, readFallback, cluster.clusterId());
+                    cluster.endpoints(),
+                    timeout,
+                    connectTimeout,
+                    maxPendingBytes,
+                    maxBlockTime == null ? timeout.dividedBy(3) : maxBlockTime,
+                    readFallback,
+                    cluster.clusterId());
             return new VarveClient(
                     new Dispatcher(
                             new OperationFactory(options, clientEnvironment, clientTransport),

@@ -47,7 +47,8 @@ public class ConcurrencyStressTest {
     public ConcurrencyStressTest() {
         Duration timeout = Duration.ofSeconds(60);
         operations = new OperationFactory(
-                new OperationFactory.Options(List.of("node:1"), timeout, timeout, Long.MAX_VALUE, null, ""),
+                new OperationFactory.Options(
+                        List.of("node:1"), timeout, timeout, Long.MAX_VALUE, Duration.ZERO, null, ""),
                 environment,
                 new InProcessTransport(this::handleRequest));
         operations.startRead(Router.STATUS_REQUEST);

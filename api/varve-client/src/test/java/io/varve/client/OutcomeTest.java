@@ -122,6 +122,38 @@ class OutcomeTest {
     }
 
     @Test
+    void keyedCommitBeyondMemoryLimitIsResolved() {
+        cluster.respond(RESOLVE, newOutcome(OutcomeReport.State.CANCELLED, Response.getDefaultInstance()));
+
+        assertThat(cluster.awaitFailure(commitBeyondMemoryLimit()))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("maxPendingBytes");
+        assertThat(cluster.getAttempts(RESOLVE)).hasSize(1);
+    }
+
+    @Test
+    void keyedCommitBeyondMemoryLimitReportsTheCommitOfAnEarlierRun() {
+        cluster.respond(RESOLVE, newOutcome(OutcomeReport.State.COMMITTED, newReceipt(7)));
+
+        assertThat(cluster.awaitFailure(commitBeyondMemoryLimit()))
+                .isInstanceOfSatisfying(
+                        AlreadyCommittedException.class,
+                        error -> assertThat(error.getExistingCommit().version()).isEqualTo(7));
+        assertThat(cluster.getAttempts(COMMIT))
+                .allMatch(attempt -> attempt.request().getIdempotencyKey().isEmpty());
+    }
+
+    private CompletableFuture<CommitResult> commitBeyondMemoryLimit() {
+        Database limited =
+                cluster.connect(cluster.newClientBuilder().maxPendingBytes(1)).getDatabase("acme");
+        limited.newCommit().commitAsync();
+        return limited.newCommit()
+                .addBlock("events", new byte[10])
+                .idempotencyKey("job")
+                .commitAsync();
+    }
+
+    @Test
     void resolvesManyShedCommitsAFewAtATime() {
         cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
         List<CompletableFuture<CommitResult>> commits = IntStream.range(0, 2000)

@@ -84,6 +84,7 @@ public final class ClusterOptions {
                             timeout,
                             timeout,
                             Long.MAX_VALUE,
+                            Duration.ZERO,
                             null,
                             getConnectionString().clusterId()),
                     environment,

@@ -43,6 +43,11 @@ public interface Environment {
         };
     }
 
+    /** Returns whether the calling thread may wait for the work of this environment. Virtual time has only one thread. */
+    default boolean mayBlockThread() {
+        return false;
+    }
+
     /** Returns how many background tasks can run at once. */
     default int getBackgroundThreadCount() {
         return 1;

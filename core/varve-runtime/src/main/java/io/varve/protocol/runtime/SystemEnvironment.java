@@ -18,6 +18,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     private static final ThreadLocal<RandomGenerator> RANDOM =
             ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()).split());
 
+    private final String name;
     private final EventLoopPool eventLoops;
     private final EventLoopPool priorityLoops;
     private final ThreadPoolExecutor backgroundPool;
@@ -25,6 +26,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
     /** Creates an environment whose threads start on first use and have names that begin with {@code name}. */
     public SystemEnvironment(String name, int eventLoopThreadCount, int backgroundThreadCount) {
+        this.name = name;
         eventLoops = new EventLoopPool(name + "-loop", eventLoopThreadCount);
         priorityLoops = new EventLoopPool(name + "-priority", 1);
         threadPressure = new ThreadPressure(System::nanoTime, eventLoopThreadCount);
@@ -74,6 +76,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     @Override
     public Executor getBackgroundExecutor() {
         return task -> backgroundPool.execute(() -> EventLoopPool.runTask(task));
+    }
+
+    /** The threads of transports belong to no environment, but their names begin with {@code varve-}. */
+    @Override
+    public boolean mayBlockThread() {
+        String threadName = Thread.currentThread().getName();
+        return !threadName.startsWith(name + "-") && !threadName.startsWith("varve-");
     }
 
     @Override

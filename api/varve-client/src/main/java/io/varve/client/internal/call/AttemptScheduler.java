@@ -45,7 +45,7 @@ final class AttemptScheduler {
     private @Nullable Attempt latestAttempt;
     private Window.@Nullable Permit permit;
     private boolean isPermitUsed;
-    private @Nullable LatencyEstimator windowLatency;
+    private Router.@Nullable Selection windowSelection;
     private RetryBudget.@Nullable Claim claim;
     private @Nullable Cancellable routeWatch;
     private long wakeNanos;
@@ -103,12 +103,14 @@ final class AttemptScheduler {
      */
     long computeSendDeadline() {
         boolean isShed = latestAttempt == null ? permit != null : latestAttempt.failureCode == FailureCode.OVERLOADED;
-        if (!isShed || windowLatency == null) {
+        if (!isShed || windowSelection == null) {
             return deadlineNanos;
         }
         long timeoutNanos = context.options().timeout().toNanos();
         long marginNanos = Longs.constrainToRange(
-                SHED_MARGIN_LATENCY_COUNT * windowLatency.getRecentNanos(), timeoutNanos / 8, timeoutNanos / 2);
+                SHED_MARGIN_LATENCY_COUNT * windowSelection.latency().getRecentNanos(),
+                timeoutNanos / 8,
+                timeoutNanos / 2);
         // The steps that follow an early end may use the margin.
         return startNanos < deadlineNanos - timeoutNanos / 2 ? deadlineNanos - marginNanos : deadlineNanos;
     }
@@ -253,16 +255,25 @@ final class AttemptScheduler {
     }
 
     /** Returns null while the request waits in the window of {@code selection}. */
-    private @Nullable Attempt sendWithPermit(Router.Selection selection, long nowNanos) {
+    private @Nullable Attempt sendWithPermit(Router.Selection next, long nowNanos) {
+        // Uploaders take turns, but the permit of one must not send to another.
+        Router.Selection selection = permit != null
+                        && windowSelection != null
+                        && windowSelection.isUpload()
+                        && next.isUpload()
+                        && !windowSelection.node().isSuspected()
+                ? windowSelection
+                : next;
         // The window of a former leader would shrink to its minimum beside that of the new one.
-        boolean hasNewLeader = selection.node() == selection.leader() && selection.latency() != windowLatency;
+        boolean hasNewLeader = selection.node() == selection.leader()
+                && (windowSelection == null || selection.latency() != windowSelection.latency());
         if (permit == null ? needsPermit() : hasNewLeader) {
             Window.Permit requested = context.flow()
                     .requestPermit(selection.latency(), request.getDatabase(), startNanos, deadlineNanos, sender);
             if (requested != null || permit == null) {
                 releasePermit();
                 permit = requested;
-                windowLatency = selection.latency();
+                windowSelection = selection;
             }
         }
         isPermitUsed = permit != null && permit.isGranted();

@@ -37,6 +37,7 @@ public final class MutationOperation implements Operation, Waiter {
 
     private final CompletableFuture<Response> response = new CompletableFuture<>();
     private volatile Request request;
+    private volatile boolean hasChanges = true;
 
     @GuardedBy("this")
     private @Nullable Cancellable timer;
@@ -65,6 +66,9 @@ public final class MutationOperation implements Operation, Waiter {
      */
     void start(@Nullable Response localFailure, @Nullable RunOrigin origin) {
         if (localFailure != null) {
+            if (Failures.hasCode(localFailure, FailureCode.OVERLOADED)) {
+                dropChanges();
+            }
             handleResponse(localFailure, Attempts.NONE);
         } else if (isByName) {
             runStep(
@@ -82,6 +86,16 @@ public final class MutationOperation implements Operation, Waiter {
         } else {
             startDeadlineTimer();
             operations.discoverCluster().thenAccept(this::handleDiscovery);
+        }
+    }
+
+    /** Frees the blocks of a commit that exceeds {@code maxPendingBytes}, which would otherwise stay in memory during its resolve. */
+    private void dropChanges() {
+        if (request.hasCommit()) {
+            hasChanges = false;
+            request = request.toBuilder()
+                    .setCommit(request.getCommit().toBuilder().clearChanges())
+                    .build();
         }
     }
 
@@ -182,7 +196,7 @@ public final class MutationOperation implements Operation, Waiter {
         }
         runStep(resolve, ShedPolicy.END_AT_DEADLINE, starter, (resolution, attempts) -> {
             Failure failure = OutcomeClassifier.applyResolution(rejection.getFailure(), resolution);
-            if (failure.hasExistingCommit() && OutcomeClassifier.isComparable(rejection.getFailure())) {
+            if (failure.hasExistingCommit() && hasChanges && OutcomeClassifier.isComparable(rejection.getFailure())) {
                 compareWithCommit();
             } else {
                 complete(Failures.newResponse(failure));

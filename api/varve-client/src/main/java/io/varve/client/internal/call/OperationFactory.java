@@ -3,6 +3,7 @@ package io.varve.client.internal.call;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.client.internal.flow.DeadlineQueue;
 import io.varve.client.internal.flow.FlowController;
+import io.varve.client.internal.flow.PendingMemory;
 import io.varve.client.internal.routing.RouteMonitor;
 import io.varve.client.internal.routing.Router;
 import io.varve.client.internal.routing.ShardMap;
@@ -34,6 +35,7 @@ public final class OperationFactory {
             Duration timeout,
             Duration connectTimeout,
             long maxPendingBytes,
+            Duration maxBlockTime,
             @Nullable RequestHandler readFallback,
             String clusterId) {}
 
@@ -64,7 +66,8 @@ public final class OperationFactory {
                 options,
                 environment,
                 deadlines,
-                new FlowController(deadlines, options.maxPendingBytes()),
+                new FlowController(
+                        deadlines, new PendingMemory(environment, options.maxPendingBytes(), options.maxBlockTime())),
                 router,
                 new RouteMonitor(router, deadlines),
                 new CallCounters());

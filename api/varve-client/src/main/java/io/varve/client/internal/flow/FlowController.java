@@ -3,6 +3,7 @@ package io.varve.client.internal.flow;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
+import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Failure;
@@ -12,7 +13,6 @@ import io.varve.protocol.v1.Response;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +30,14 @@ public final class FlowController {
 
     private final DeadlineQueue deadlines;
     private final RetryBudget retryBudget;
-    private final long maxPendingBytes;
-    private final AtomicLong pendingBytes = new AtomicLong();
+    private final PendingMemory memory;
 
     /** Replaced under the lock. Its insertion order keeps simulations deterministic. */
     private volatile ImmutableMap<LatencyEstimator, Window> windows = ImmutableMap.of();
 
-    public FlowController(DeadlineQueue deadlines, long maxPendingBytes) {
+    public FlowController(DeadlineQueue deadlines, PendingMemory memory) {
         this.deadlines = deadlines;
-        this.maxPendingBytes = maxPendingBytes;
+        this.memory = memory;
         retryBudget = new RetryBudget(deadlines);
     }
 
@@ -46,20 +45,18 @@ public final class FlowController {
         return retryBudget;
     }
 
-    /** Reserves memory for {@code request} until {@code response} completes. Returns why it must not be sent, or null. */
+    /**
+     * Reserves memory for {@code request} until {@code response} completes. Returns why it must not be sent, or null. A commit
+     * outside a transaction may block, as {@link PendingMemory} describes.
+     */
     public @Nullable Response reserveMemory(Request request, CompletableFuture<Response> response) {
         long byteCount = (long) request.getSerializedSize() + CALL_OVERHEAD_BYTES;
-        long previousBytes = pendingBytes.getAndAdd(byteCount);
-        response.thenRun(() -> pendingBytes.addAndGet(-byteCount));
-        // Mutations that are in flight or have a key cannot be evicted, so reads need room of their own.
-        long limitBytes = Requests.getKind(request) == Requests.Kind.MUTATION
-                ? maxPendingBytes
-                : LongMath.saturatedAdd(maxPendingBytes, maxPendingBytes / READ_RESERVE_DIVISOR);
-        while (previousBytes >= limitBytes && !Requests.hasReservedCapacity(request)) {
+        boolean isReserved = OutcomeClassifier.isSingleCommit(request) && memory.reserveOrWait(byteCount);
+        while (!isReserved && !memory.tryReserve(byteCount, computeMemoryLimit(request))) {
             Response failure = Failures.newResponse(
                     FailureCode.OVERLOADED,
-                    "Pending calls of this client hold " + previousBytes + " bytes; maxPendingBytes is "
-                            + maxPendingBytes);
+                    "Pending calls of this client hold " + memory.getUsedBytes() + " bytes; maxPendingBytes is "
+                            + memory.getMaxBytes());
             // The backlog of an overloaded node must not fail reads, or calls to other nodes.
             Optional<Window.Sender> evicted = windows.values().stream()
                     .max(Comparator.comparingInt(Window::countEvictableCalls))
@@ -68,9 +65,19 @@ public final class FlowController {
                 return failure;
             }
             evicted.get().finish(failure);
-            previousBytes = pendingBytes.get() - byteCount;
         }
+        response.thenRun(() -> memory.release(byteCount));
         return null;
+    }
+
+    private long computeMemoryLimit(Request request) {
+        if (Requests.hasReservedCapacity(request)) {
+            return Long.MAX_VALUE;
+        }
+        // Mutations that are in flight or have a key cannot be evicted, so reads need memory of their own.
+        return Requests.getKind(request) == Requests.Kind.MUTATION
+                ? memory.getMaxBytes()
+                : LongMath.saturatedAdd(memory.getMaxBytes(), memory.getMaxBytes() / READ_RESERVE_DIVISOR);
     }
 
     /** Returns a permit that is granted at once or later with a wake-up of {@code sender}, or null if none is needed. */

@@ -18,7 +18,7 @@ public final class OutcomeClassifier {
         REJECTED,
         /** This call had no effect, but another with its key or saved id may have. Only a resolve can tell. */
         UNRESOLVED,
-        /** Like {@link #UNRESOLVED}, after every attempt was shed. */
+        /** Like {@link #UNRESOLVED}, after every attempt was shed, or the client had no memory for the call. */
         SHED,
         /** The job of the request commits again, or resolves its identity before it fails. */
         RETRYABLE_CONFLICT,
@@ -62,7 +62,7 @@ public final class OutcomeClassifier {
         // An earlier process may have sent the caller's id or key.
         boolean isRepeatable = hasKey || hasCallerId;
         if (failure.getCode() == FailureCode.OVERLOADED
-                && attempts == Attempts.NOT_ADMITTED
+                && attempts != Attempts.UNCERTAIN
                 && isRepeatable
                 && isSingleCommit(request)) {
             return Verdict.SHED;

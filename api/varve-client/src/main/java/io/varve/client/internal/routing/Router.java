@@ -30,6 +30,11 @@ public final class Router {
      */
     public record Selection(
             NodeState node, int shard, @Nullable NodeState leader, LatencyEstimator latency) {
+        /** Returns whether the node was chosen to upload the request's blocks, and not for its role in the shard. */
+        public boolean isUpload() {
+            return latency == node.getLatency(Requests.Kind.MUTATION, true);
+        }
+
         public boolean isLeaderSuspected() {
             return leader != null && leader.isSuspected();
         }
