@@ -44,6 +44,9 @@ final class GarbageScan {
     /** Decoding this many rows of a deletion vector costs about as much as one entry. */
     private static final int VECTOR_ROWS_PER_WORK = 128;
 
+    /** The shortest distance in block ids that a scan tries to skip below a restore. */
+    private static final int MIN_STRIDE_IDS = 4;
+
     record Entry(DatabaseFamily descriptor, ByteString key, ByteString value) {}
 
     /**
@@ -91,10 +94,8 @@ final class GarbageScan {
         for (int index = firstIndex; index < families.size(); index++) {
             ByteString suffix =
                     index == firstIndex && !continuation.isEmpty() ? continuation.substring(1) : ByteString.EMPTY;
-            Cursor cursor = view.scan(
-                    families.get(index).family,
-                    ByteString.copyFrom(databaseKey).concat(suffix).toByteArray(),
-                    Keys.getPrefixEnd(databaseKey));
+            Cursor cursor = openCursor(
+                    families.get(index), ByteString.copyFrom(databaseKey).concat(suffix).toByteArray());
             while (cursor.nextIncludingHidden()) {
                 ByteString key = ByteString.copyFrom(cursor.getKey());
                 if (cursor.isHidden()
@@ -118,7 +119,7 @@ final class GarbageScan {
                 }
                 byte[] nextKey = findNextCandidate(entry);
                 if (nextKey != null) {
-                    cursor = view.scan(entry.descriptor().family, nextKey, Keys.getPrefixEnd(databaseKey));
+                    cursor = openCursor(entry.descriptor(), nextKey);
                 } else if (entry.descriptor() == DatabaseFamily.MANIFESTS) {
                     redactManifest(entry).ifPresent(redactedManifests::add);
                 } else if (entry.descriptor() == DatabaseFamily.DELETION_VECTORS) {
@@ -134,6 +135,17 @@ final class GarbageScan {
             }
         }
         return new Page(garbage, redactedManifests, blockingTables, ByteString.EMPTY);
+    }
+
+    /**
+     * The version before a removal has the block, so only a removal up to the horizon can leave garbage. An earlier value of a block
+     * that was restored and removed again lacks only the later removal, so it is needed whenever the current value is.
+     */
+    private Cursor openCursor(DatabaseFamily descriptor, byte[] startKey) {
+        byte[] endKey = Keys.getPrefixEnd(databaseKey);
+        return descriptor == DatabaseFamily.REMOVED_BLOCKS && !database.getDropped()
+                ? view.scanUpTo(descriptor.family, startKey, endKey, Retention.getHorizon(database))
+                : view.scan(descriptor.family, startKey, endKey);
     }
 
     /**
@@ -153,18 +165,38 @@ final class GarbageScan {
                         ? Keys.append(removeLastNumber(key), Keys.invertOrder(horizon))
                         : null;
             }
-            // Only a later restore, truncation or drop could hide a block with a higher id, and it would hide this one
-            // too.
-            case BLOCKS -> {
-                byte[] key = entry.key().toByteArray();
-                LocatedBlock block = Blocks.decodeBlock(Family.BLOCKS, entry.value());
-                yield block.getBlock().getAddedVersion() > database.getRestoreVersion()
-                                && containsBlock(getLineage(database.getVersion()), key, block)
-                        ? Keys.getPrefixEnd(removeLastNumber(key))
-                        : null;
-            }
+            case BLOCKS -> skipLiveBlocks(entry.key().toByteArray(), Blocks.decodeBlock(Family.BLOCKS, entry.value()));
             default -> null;
         };
+    }
+
+    /**
+     * A version that has {@code block} also has the table's later live blocks up to the end of that span of its lineage, because
+     * a truncation or drop that hid them would hide {@code block} too.
+     */
+    private byte @Nullable [] skipLiveBlocks(byte[] key, LocatedBlock block) {
+        Lineage lineage = getLineage(database.getVersion());
+        if (!containsBlock(lineage, key, block)) {
+            return null;
+        }
+        Lineage.Span span = lineage.findSpan(block.getBlock().getAddedVersion());
+        byte[] tableKey = removeLastNumber(key);
+        if (span.next() == null) {
+            return Keys.getPrefixEnd(tableKey);
+        }
+        // A restore does not record the last block id of its source, so doubling strides search for it.
+        byte[] nextKey = null;
+        for (long stride = MIN_STRIDE_IDS; ; stride *= 2) {
+            workCount++;
+            byte[] probeKey = Keys.append(tableKey, block.getBlock().getId() + stride);
+            Cursor probe = view.scan(Family.BLOCKS, probeKey, Keys.getPrefixEnd(tableKey));
+            if (!probe.nextIncludingHidden()
+                    || probe.isHidden()
+                    || DatabaseFamily.BLOCKS.getWrittenVersion(probe.getKey(), probe.getValue()) > span.lastVersion()) {
+                return nextKey;
+            }
+            nextKey = probeKey;
+        }
     }
 
     private static byte[] removeLastNumber(byte[] key) {

@@ -10,7 +10,7 @@ public interface Cursor {
     /** Like {@link #next}, but also stops at the entries that it would skip, so that the caller can bound its work. */
     boolean nextIncludingHidden();
 
-    /** Returns whether the current entry is deleted or below the scan's version bound. Only its key is valid then. */
+    /** Returns whether the current entry is deleted or outside the scan's version range. Only its key is valid then. */
     boolean isHidden();
 
     /** Returns a copy of the current key. */

@@ -70,7 +70,7 @@ public enum Family {
         RANGE,
         /** Scanned, and read by key on the commit path. */
         RANGE_AND_POINT,
-        /** Scanned. Each value starts with a big-endian 8-byte version, whose maximum each page and file records. */
+        /** Scanned. Each value starts with a big-endian 8-byte version, whose range each page and file records. */
         VERSION_BOUNDED
     }
 

@@ -105,9 +105,9 @@ class IndexEntry {
         return valueLength == TOMBSTONE;
     }
 
-    /** Returns the leading version. That of a tombstone is the maximum, so that no scan skips its page. */
+    /** Returns the leading version of a value. */
     final long getVersion() {
-        return isTombstone() ? Long.MAX_VALUE : ByteArrays.getLong(buffer, valueOffset);
+        return ByteArrays.getLong(buffer, valueOffset);
     }
 
     final ByteString wrapValue() {

@@ -206,25 +206,34 @@ final class IndexRead<T> implements IndexView {
 
     @Override
     public Cursor scan(Family family, byte[] fromInclusive, byte[] toExclusive) {
-        return openCursor(family, fromInclusive, toExclusive, ScanCursor.UNBOUNDED);
+        return openCursor(family, fromInclusive, toExclusive, VersionRange.ALL);
     }
 
     @Override
     public Cursor scanAbove(Family family, byte[] fromInclusive, byte[] toExclusive, long version) {
-        checkArgument(family.access == Family.Access.VERSION_BOUNDED, "Family %s has no version bounds", family);
-        return openCursor(family, fromInclusive, toExclusive, version);
+        return scanVersions(family, fromInclusive, toExclusive, new VersionRange(version, Long.MAX_VALUE));
     }
 
-    private Cursor openCursor(Family family, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
+    @Override
+    public Cursor scanUpTo(Family family, byte[] fromInclusive, byte[] toExclusive, long version) {
+        return scanVersions(family, fromInclusive, toExclusive, new VersionRange(Long.MIN_VALUE, version));
+    }
+
+    private Cursor scanVersions(Family family, byte[] fromInclusive, byte[] toExclusive, VersionRange versions) {
+        checkArgument(family.access == Family.Access.VERSION_BOUNDED, "Family %s has no version bounds", family);
+        return openCursor(family, fromInclusive, toExclusive, versions);
+    }
+
+    private Cursor openCursor(Family family, byte[] fromInclusive, byte[] toExclusive, VersionRange versions) {
         checkRunning();
         if (attemptReads != null) {
             attemptReads.add(() ->
-                    newCursor(family, fromInclusive, toExclusive, versionBound).next());
+                    newCursor(family, fromInclusive, toExclusive, versions).next());
         }
-        return newCursor(family, fromInclusive, toExclusive, versionBound);
+        return newCursor(family, fromInclusive, toExclusive, versions);
     }
 
-    private Cursor newCursor(Family family, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
+    private Cursor newCursor(Family family, byte[] fromInclusive, byte[] toExclusive, VersionRange versions) {
         List<EntryCursor> memoryCursors = new ArrayList<>();
         index.activeTable.getFamily(family).getOrder().addCursors(fromInclusive, toExclusive, memoryCursors);
         if (index.frozenTable != null) {
@@ -232,9 +241,9 @@ final class IndexRead<T> implements IndexView {
         }
         List<RunCursor> runCursors = new ArrayList<>();
         for (SortedRun run : index.runs.getRuns(family)) {
-            runCursors.add(new RunCursor(extents, run, fromInclusive, toExclusive, versionBound));
+            runCursors.add(new RunCursor(extents, run, fromInclusive, toExclusive, versions));
         }
-        return new ScanCursor(memoryCursors, runCursors, versionBound);
+        return new ScanCursor(memoryCursors, runCursors, versions);
     }
 
     @Override

@@ -35,6 +35,12 @@ public interface IndexView {
      */
     Cursor scanAbove(Family family, byte[] fromInclusive, byte[] toExclusive, long version);
 
+    /**
+     * Like {@link #scanAbove}, for the entries whose leading version is at most {@code version}. A key whose version was raised above
+     * {@code version} may appear with its earlier value. A deleted key never appears.
+     */
+    Cursor scanUpTo(Family family, byte[] fromInclusive, byte[] toExclusive, long version);
+
     /** Runs each of {@code reads}, and loads the pages that any of them lacks in parallel. */
     void prefetch(List<Runnable> reads);
 

@@ -1,5 +1,7 @@
 package io.varve.engine.index;
 
+import java.util.Comparator;
+import java.util.Arrays;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import java.nio.ByteBuffer;
@@ -15,8 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Removes the bytes of replaced and deleted values in some key ranges from the index files. It reads those ranges, and
- * rewrites only the sections that hold such a value or a tombstone. Then it rewrites the sections whose files can hold bytes that are no
+ * Removes the bytes of replaced and deleted values in some key ranges from the index files. It reads the sections of
+ * those ranges that {@link PurgeSeek} cannot exclude, and rewrites only the sections that hold such a value or a tombstone. Then it rewrites the sections whose files can hold bytes that are no
  * longer part of the index. A merge copies only live ranges, so it cannot undo a step.
  */
 final class Purge {
@@ -61,15 +63,25 @@ final class Purge {
     /** Returns whether another step is needed. */
     private CompletableFuture<Boolean> purgeNextRange() {
         for (; familyIndex < families.size(); familyIndex++, nextKey = ByteArrays.EMPTY) {
-            Optional<byte[]> startKey = ranges.stream()
+            Optional<KeyRange> nextRange = ranges.stream()
                     .filter(range -> ByteArrays.isLess(nextKey, range.endKey))
-                    .map(range -> ByteArrays.max(nextKey, range.startKey))
-                    .reduce(ByteArrays::min);
-            if (startKey.isPresent()) {
-                return purgeFrom(families.get(familyIndex), startKey.get()).thenApply(ignored -> true);
+                    .min(Comparator.comparing(range -> range.startKey, Arrays::compareUnsigned));
+            if (nextRange.isPresent()) {
+                return skipOrPurge(families.get(familyIndex), nextRange.get()).thenApply(ignored -> true);
             }
         }
         return CompletableFuture.completedFuture(false);
+    }
+
+    private CompletableFuture<Void> skipOrPurge(Family family, KeyRange range) {
+        byte[] startKey = ByteArrays.max(nextKey, range.startKey);
+        return PurgeSeek.skipCleanSections(index.loader, index.runs.getRuns(family), startKey, range.endKey)
+                .thenCompose(cleanEndKey -> {
+                    nextKey = cleanEndKey;
+                    return Arrays.equals(cleanEndKey, startKey)
+                            ? purgeFrom(family, startKey)
+                            : CompletableFuture.completedFuture(null);
+                });
     }
 
     /** A step spans neighboring ranges, so that a section which they share is rewritten once. */

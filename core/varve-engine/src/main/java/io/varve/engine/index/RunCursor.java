@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Scans a key range of a run, skipping sections and pages that hold no version above a bound. It also skips pages of
+ * Scans a key range of a run, skipping sections and pages that hold no version of a range. It also skips pages of
  * shadowed entries after their first scan, so a read that passes any number of deleted values does not keep them.
  */
 final class RunCursor extends PageCursor {
@@ -18,7 +18,7 @@ final class RunCursor extends PageCursor {
     private final List<Section> sections;
     private final byte[] fromInclusive;
     private final byte[] toExclusive;
-    private final long versionBound;
+    private final VersionRange versions;
     private int sectionIndex;
 
     /** The lowest index in the current section of a page that has not been read. */
@@ -30,12 +30,12 @@ final class RunCursor extends PageCursor {
     /** Whether the scan of the current page began at its first live entry. */
     private boolean isScanningWholePage;
 
-    RunCursor(PinnedExtents extents, SortedRun run, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
+    RunCursor(PinnedExtents extents, SortedRun run, byte[] fromInclusive, byte[] toExclusive, VersionRange versions) {
         this.extents = extents;
         this.sections = run.sections;
         this.fromInclusive = fromInclusive;
         this.toExclusive = toExclusive;
-        this.versionBound = versionBound;
+        this.versions = versions;
         this.sectionIndex = run.findSectionIndex(fromInclusive);
     }
 
@@ -52,7 +52,7 @@ final class RunCursor extends PageCursor {
         isScanningWholePage = false;
         for (; isInRange(sectionIndex); sectionIndex++, nextPageIndex = 0) {
             Section section = sections.get(sectionIndex);
-            if (section.layout.getMaxVersion() > versionBound && openNextPage(section)) {
+            if (mayMatch(section) && openNextPage(section)) {
                 return true;
             }
         }
@@ -64,7 +64,7 @@ final class RunCursor extends PageCursor {
         long remainingBytes = Math.min(MAX_READ_AHEAD_BYTES, MIN_READ_AHEAD_BYTES + READ_AHEAD_FACTOR * scannedBytes);
         for (int index = sectionIndex; remainingBytes > 0 && isInRange(index); index++) {
             Section section = sections.get(index);
-            if (section.layout.getMaxVersion() > versionBound) {
+            if (mayMatch(section)) {
                 remainingBytes -= loadPages(section, index == sectionIndex ? nextPageIndex : 0, remainingBytes);
             }
         }
@@ -84,7 +84,7 @@ final class RunCursor extends PageCursor {
             if (section.shadowedPages.get(pageIndex)) {
                 extents.unpinExtent(section.getPageExtent(footer, pageIndex));
                 scannedBytes += footer.getPageSize(pageIndex);
-            } else if (footer.getMaxVersion(pageIndex) > versionBound) {
+            } else if (mayMatch(footer, pageIndex)) {
                 byte[] page = extents.getPage(section.getPageExtent(footer, pageIndex));
                 if (page == null) {
                     throw new CacheMissException();
@@ -114,13 +114,21 @@ final class RunCursor extends PageCursor {
         List<Extent> pages = new ArrayList<>();
         long byteCount = 0;
         for (; pageIndex < endPage && byteCount < maxBytes; pageIndex++) {
-            if (footer.getMaxVersion(pageIndex) > versionBound && !section.shadowedPages.get(pageIndex)) {
+            if (mayMatch(footer, pageIndex) && !section.shadowedPages.get(pageIndex)) {
                 pages.add(section.getPageExtent(footer, pageIndex));
                 byteCount += footer.getPageSize(pageIndex);
             }
         }
         extents.startLoad(section, pages, CachePartition.forScannedPage(section.family));
         return byteCount;
+    }
+
+    private boolean mayMatch(Section section) {
+        return versions.overlaps(section.layout.getMinVersion(), section.layout.getMaxVersion());
+    }
+
+    private boolean mayMatch(SectionFooter footer, int pageIndex) {
+        return versions.overlaps(footer.getMinVersion(pageIndex), footer.getMaxVersion(pageIndex));
     }
 
     private boolean isInRange(int index) {

@@ -7,18 +7,15 @@ import java.util.List;
 
 /** The live entries of a key range, merged from the memory tables and all runs. */
 final class ScanCursor implements Cursor {
-    /** The version bound that includes every entry. */
-    static final long UNBOUNDED = Long.MIN_VALUE;
-
     private final MergingCursor entries = new MergingCursor();
     private final List<RunCursor> runCursors;
-    private final long versionBound;
+    private final VersionRange versions;
     private boolean hasEntry;
 
     /** Both lists are ordered from newest to oldest. */
-    ScanCursor(List<EntryCursor> memoryCursors, List<RunCursor> runCursors, long versionBound) {
+    ScanCursor(List<EntryCursor> memoryCursors, List<RunCursor> runCursors, VersionRange versions) {
         this.runCursors = runCursors;
-        this.versionBound = versionBound;
+        this.versions = versions;
         memoryCursors.forEach(entries::addSource);
         try {
             runCursors.forEach(entries::addSource);
@@ -63,6 +60,6 @@ final class ScanCursor implements Cursor {
 
     @Override
     public boolean isHidden() {
-        return entries.isTombstone() || (versionBound != UNBOUNDED && entries.getVersion() <= versionBound);
+        return entries.isTombstone() || !versions.containsEntry(entries);
     }
 }

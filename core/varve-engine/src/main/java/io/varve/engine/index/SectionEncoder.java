@@ -12,12 +12,14 @@ final class SectionEncoder {
     private final EntryCursor entries;
     private final Predicate<IndexEntry> isKept;
     private final IndexOptions options;
+    private final boolean hasVersions;
     private final List<EncodedSection> sections = new ArrayList<>();
     private PageBuilder page = new PageBuilder();
-    private SectionFooter.Encoder footer = new SectionFooter.Encoder();
+    private SectionFooter.Encoder footer;
     private @Nullable EncodedSection currentSection;
     private long[] keyHashes = new long[64];
     private int keyCount;
+    private long pageMinVersion = Long.MAX_VALUE;
     private long pageMaxVersion;
     private boolean isExhausted;
 
@@ -26,6 +28,8 @@ final class SectionEncoder {
         this.isKept = isKept;
         this.family = family;
         this.options = options;
+        this.hasVersions = family.access == Family.Access.VERSION_BOUNDED;
+        this.footer = new SectionFooter.Encoder(hasVersions);
     }
 
     static List<EncodedSection> encodeSections(
@@ -91,8 +95,10 @@ final class SectionEncoder {
         if (entry.isTombstone()) {
             section.layout.setHasTombstones(true);
         }
-        if (family.access == Family.Access.VERSION_BOUNDED) {
-            pageMaxVersion = Math.max(pageMaxVersion, entry.getVersion());
+        if (hasVersions) {
+            // No scan may skip the page of a tombstone.
+            pageMinVersion = Math.min(pageMinVersion, entry.isTombstone() ? 0 : entry.getVersion());
+            pageMaxVersion = Math.max(pageMaxVersion, entry.isTombstone() ? Long.MAX_VALUE : entry.getVersion());
         }
         if (page.getSize() >= options.pageBytes()) {
             finishPage(section);
@@ -105,9 +111,13 @@ final class SectionEncoder {
 
     private void finishPage(EncodedSection section) {
         byte[] bytes = page.finishPage();
+        if (hasVersions && (section.pages.isEmpty() || pageMinVersion < section.layout.getMinVersion())) {
+            section.layout.setMinVersion(pageMinVersion);
+        }
         section.pages.add(bytes);
         section.layout.setMaxVersion(Math.max(section.layout.getMaxVersion(), pageMaxVersion));
-        footer.addPage(bytes, page.copyLastKey(), pageMaxVersion);
+        footer.addPage(bytes, page.copyLastKey(), pageMinVersion, pageMaxVersion);
+        pageMinVersion = Long.MAX_VALUE;
         pageMaxVersion = 0;
     }
 
@@ -126,7 +136,7 @@ final class SectionEncoder {
                 .setFooterChecksum(ByteArrays.computeChecksum(section.footer));
         sections.add(section);
         currentSection = null;
-        footer = new SectionFooter.Encoder();
+        footer = new SectionFooter.Encoder(hasVersions);
         keyCount = 0;
     }
 }

@@ -8,14 +8,20 @@ final class SectionFooter {
     private static final int CHECKSUM_FIELD = 4;
     private static final int KEY_END_FIELD = 8;
     private static final int MAX_VERSION_FIELD = 12;
+    private static final int MIN_VERSION_FIELD = 20;
     private static final int DESCRIPTOR_BYTES = 20;
+
+    /** Set in the page count if each descriptor is followed by its page's minimum version. */
+    private static final int MIN_VERSIONS_FLAG = 1 << 31;
 
     private final byte[] bytes;
     private final int pageCount;
+    private final boolean hasMinVersions;
 
     SectionFooter(byte[] bytes) {
         this.bytes = bytes;
-        this.pageCount = ByteArrays.getInt(bytes, 0);
+        this.pageCount = ByteArrays.getInt(bytes, 0) & ~MIN_VERSIONS_FLAG;
+        this.hasMinVersions = (ByteArrays.getInt(bytes, 0) & MIN_VERSIONS_FLAG) != 0;
     }
 
     /** Returns the offset of a page in its section. For the page count it returns the end of the last page. */
@@ -29,6 +35,10 @@ final class SectionFooter {
 
     int getChecksum(int pageIndex) {
         return ByteArrays.getInt(bytes, getDescriptorOffset(pageIndex) + CHECKSUM_FIELD);
+    }
+
+    long getMinVersion(int pageIndex) {
+        return hasMinVersions ? ByteArrays.getLong(bytes, getDescriptorOffset(pageIndex) + MIN_VERSION_FIELD) : 0;
     }
 
     long getMaxVersion(int pageIndex) {
@@ -68,23 +78,33 @@ final class SectionFooter {
                 + (pageIndex == 0 ? 0 : ByteArrays.getInt(bytes, getDescriptorOffset(pageIndex - 1) + KEY_END_FIELD));
     }
 
-    private static int getDescriptorOffset(int pageIndex) {
-        return Integer.BYTES + pageIndex * DESCRIPTOR_BYTES;
+    private int getDescriptorOffset(int pageIndex) {
+        return Integer.BYTES + pageIndex * (DESCRIPTOR_BYTES + (hasMinVersions ? Long.BYTES : 0));
     }
 
     /** Encodes one footer. */
     static final class Encoder {
         private final ByteWriter descriptors = new ByteWriter(256);
         private final ByteWriter lastKeys = new ByteWriter(256);
+        private final boolean hasMinVersions;
+        private int pageCount;
         private int pagesSize;
 
-        void addPage(byte[] page, byte[] lastKey, long maxVersion) {
+        Encoder(boolean hasMinVersions) {
+            this.hasMinVersions = hasMinVersions;
+        }
+
+        void addPage(byte[] page, byte[] lastKey, long minVersion, long maxVersion) {
+            pageCount++;
             pagesSize += page.length;
             lastKeys.writeBytes(lastKey, 0, lastKey.length);
             descriptors.writeInt(pagesSize);
             descriptors.writeInt(ByteArrays.computeChecksum(page));
             descriptors.writeInt(lastKeys.getSize());
             descriptors.writeLong(maxVersion);
+            if (hasMinVersions) {
+                descriptors.writeLong(minVersion);
+            }
         }
 
         int getPagesSize() {
@@ -93,7 +113,7 @@ final class SectionFooter {
 
         byte[] encodeFooter(byte[] filter) {
             return ByteBuffer.allocate(Integer.BYTES + descriptors.getSize() + lastKeys.getSize() + filter.length)
-                    .putInt(descriptors.getSize() / DESCRIPTOR_BYTES)
+                    .putInt(pageCount | (hasMinVersions ? MIN_VERSIONS_FLAG : 0))
                     .put(descriptors.getArray(), 0, descriptors.getSize())
                     .put(lastKeys.getArray(), 0, lastKeys.getSize())
                     .put(filter)

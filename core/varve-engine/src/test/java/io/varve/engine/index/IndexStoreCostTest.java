@@ -171,6 +171,24 @@ class IndexStoreCostTest {
     }
 
     @Test
+    void scanUpToSkipsPagesAndFilesButNoTombstone() {
+        for (int version = 1; version <= 20_000; version++) {
+            fixture.put(Family.REMOVED_BLOCKS, encodeLong(version), encodeLong(version));
+        }
+        fixture.flushAndMerge();
+        WriteBatch deletion = new WriteBatch();
+        deletion.delete(Family.REMOVED_BLOCKS, encodeLong(3));
+        fixture.index.applyBatch(deletion);
+        fixture.flushAndMerge();
+        fixture.failOver();
+        int entryCount =
+                fixture.read(view -> countEntries(view.scanUpTo(Family.REMOVED_BLOCKS, MIN_KEY, MAX_KEY, 10)));
+        assertThat(entryCount).isEqualTo(9);
+        assertThat(fixture.store.usage.readCount).isEqualTo(4);
+        assertThat(fixture.store.usage.readBytes).isLessThan(fixture.store.usage.writtenBytes / 20);
+    }
+
+    @Test
     void filtersRejectAllButOneInTenThousandAbsentKeys() {
         long[] hashes =
                 LongStream.range(0, 50_000).map(IndexStoreCostTest::hashNumber).toArray();

@@ -67,6 +67,13 @@ class PurgeTest {
         assertThat(List.of(countPurgeWrites(10_000), countPurgeWrites(100_000))).containsOnly(2L);
     }
 
+    /** Like a table whose oldest blocks were removed: the newest run spans all others, but has keys only at both ends. */
+    @Test
+    void readsSameNumberOfBytesForTenfoldRange() {
+        long smallBytes = countPurgedBytes(10_000);
+        assertThat(countPurgedBytes(100_000)).isLessThan(2 * smallBytes);
+    }
+
     /** The range is too small a part of its family to start a merge. */
     @Test
     void leavesNoTombstonesOfDeletedRange() {
@@ -106,6 +113,35 @@ class PurgeTest {
 
         assertThat(fixture.store.usage.readCount - readCount).isLessThan(50);
         return fixture.store.usage.writeCount - writeCount;
+    }
+
+    private static long countPurgedBytes(int entryCount) {
+        IndexFixture fixture = new IndexFixture(1, new IndexOptions(4096, 65_536, 4), 0);
+        String marker = "replaced value";
+        for (int key = 0; key < entryCount; key++) {
+            byte[] value = (key == 5 || key == entryCount / 3 ? marker : "").getBytes(StandardCharsets.UTF_8);
+            fixture.put(Family.BLOCKS, IndexFixture.encodeLong(key), Arrays.copyOf(value, VALUE_BYTES));
+            if (key == entryCount * 3 / 4) {
+                fixture.flushAndMerge();
+            }
+        }
+        fixture.flushAndMerge();
+        WriteBatch batch = new WriteBatch();
+        batch.delete(Family.BLOCKS, IndexFixture.encodeLong(5));
+        batch.put(Family.BLOCKS, IndexFixture.encodeLong(entryCount / 3), new byte[0]);
+        batch.put(Family.BLOCKS, IndexFixture.encodeLong(entryCount), new byte[0]);
+        fixture.index.applyBatch(batch);
+        fixture.flushAndMerge();
+        assertThat(readLiveFiles(fixture)).contains(marker);
+        fixture.store.usage.readBytes = 0;
+
+        fixture.environment.await(
+                fixture.writer.purgeRanges(List.of(Family.BLOCKS), List.of(newRange(0, Long.MAX_VALUE))));
+
+        long readBytes = fixture.store.usage.readBytes;
+        System.out.println("PURGE " + entryCount + " " + readBytes);
+        assertThat(readLiveFiles(fixture)).doesNotContain(marker);
+        return readBytes;
     }
 
     private static KeyRange newRange(long startKey, long endKey) {
