@@ -184,19 +184,25 @@ final class GarbageScan {
         if (span.next() == null) {
             return Keys.getPrefixEnd(tableKey);
         }
-        // A restore does not record the last block id of its source, so doubling strides search for it.
-        byte[] nextKey = null;
-        for (long stride = MIN_STRIDE_IDS; ; stride *= 2) {
-            workCount++;
-            byte[] probeKey = Keys.append(tableKey, block.getBlock().getId() + stride);
-            Cursor probe = view.scan(Family.BLOCKS, probeKey, Keys.getPrefixEnd(tableKey));
-            if (!probe.nextIncludingHidden()
-                    || probe.isHidden()
-                    || DatabaseFamily.BLOCKS.getWrittenVersion(probe.getKey(), probe.getValue()) > span.lastVersion()) {
-                return nextKey;
+        // A restore does not record the last block id of its source, so the stride doubles until it passes that id, and then halves.
+        long blockId = block.getBlock().getId();
+        boolean hasPassedSpan = false;
+        for (long stride = MIN_STRIDE_IDS; stride >= MIN_STRIDE_IDS; stride = hasPassedSpan ? stride / 2 : 2 * stride) {
+            if (isNextBlockInSpan(tableKey, blockId + stride, span)) {
+                blockId += stride;
+            } else {
+                hasPassedSpan = true;
             }
-            nextKey = probeKey;
         }
+        return blockId == block.getBlock().getId() ? null : Keys.append(tableKey, blockId);
+    }
+
+    private boolean isNextBlockInSpan(byte[] tableKey, long minBlockId, Lineage.Span span) {
+        workCount++;
+        Cursor cursor = view.scan(Family.BLOCKS, Keys.append(tableKey, minBlockId), Keys.getPrefixEnd(tableKey));
+        return cursor.nextIncludingHidden()
+                && !cursor.isHidden()
+                && DatabaseFamily.BLOCKS.getWrittenVersion(cursor.getKey(), cursor.getValue()) <= span.lastVersion();
     }
 
     private static byte[] removeLastNumber(byte[] key) {

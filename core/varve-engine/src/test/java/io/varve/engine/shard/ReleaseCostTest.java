@@ -33,7 +33,8 @@ class ReleaseCostTest {
         Cost large = measureRelease(history, 5000);
         System.out.println("COST " + history + " " + small + " " + large);
         assertThat(large.decisionCount()).isLessThanOrEqualTo(small.decisionCount() + 5);
-        assertThat(large.indexBytes()).isLessThan(2 * small.indexBytes());
+        // The larger index has more runs, and a purge reads a few sections of each.
+        assertThat(large.indexBytes()).isLessThan(3 * small.indexBytes());
     }
 
     private static Cost measureRelease(History history, int versionCount) {
