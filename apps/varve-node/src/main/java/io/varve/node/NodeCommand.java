@@ -132,16 +132,19 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Larger commits upload their blocks before the log write. Default: 1048576.")
     private int inlineCommitBytes = EngineOptions.DEFAULT.inlineCommitBytes();
 
-    // A larger cache saves the store reads of keyed commits once the keys' filters outgrow it. The default is an eighth
-    // of the heap,
-    // because the caches and the memory pool together may take three quarters. Raise it when commits wait for index
-    // reads and the heap
-    // has room. The benchmark lowers it to imitate an old store (journal/real-size-benchmarks.md).
+    // The caches and the memory pool together may take three quarters of the heap.
     @Option(
             names = "--index-cache-bytes",
             paramLabel = "BYTES",
             description = "Heap for cached index pages and filters. Default: an eighth of the maximum heap.")
     private long indexCacheBytes = NodeOptions.DEFAULT.indexCacheBytes();
+
+    @Option(
+            names = "--disk-cache-bytes",
+            paramLabel = "BYTES",
+            description =
+                    "Space in the temporary directory for the index pages and filters that the heap cannot hold. 0 uses none. Default: four times the maximum heap.")
+    private long diskCacheBytes = 4 * Runtime.getRuntime().maxMemory();
 
     @Option(
             names = "--failure-timeout",
@@ -232,6 +235,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeOptions.Builder options = NodeOptions.builder()
                 .storeUri(storeUri)
                 .indexCacheBytes(indexCacheBytes)
+                .diskCacheBytes(diskCacheBytes)
                 .failureTimeout(failureTimeout)
                 .placementOptions(new PlacementOptions(minLeaderCount, targetLoad))
                 .engineOptions(EngineOptions.DEFAULT

@@ -13,6 +13,7 @@ import java.util.OptionalInt;
  * The settings of a node.
  *
  * @param shardCount the shard count that the store must have. If empty, any count is accepted
+ * @param diskCacheBytes the most that the index may cache in the temporary directory. It needs real threads, so the default is 0
  * @param pendingRequestBytes a quarter of the memory pool, which holds requests, unread responses and memory tables
  * @param failureTimeout how long a leader may leave a probe unanswered before its standby takes over
  * @param storeUri the URI that the store records as a location (R42) and the status reports, or an empty string
@@ -21,6 +22,7 @@ public record NodeOptions(
         OptionalInt shardCount,
         EngineOptions engineOptions,
         long indexCacheBytes,
+        long diskCacheBytes,
         long blockCacheBytes,
         long pendingRequestBytes,
         Duration failureTimeout,
@@ -37,6 +39,7 @@ public record NodeOptions(
                 count,
                 ClusterIdentity.MAX_SHARD_COUNT);
         checkArgument(indexCacheBytes >= 0, "Index cache size %s is negative", indexCacheBytes);
+        checkArgument(diskCacheBytes >= 0, "Disk cache size %s is negative", diskCacheBytes);
         checkArgument(blockCacheBytes >= 0, "Block cache size %s is negative", blockCacheBytes);
         checkArgument(pendingRequestBytes > 0, "Pending request limit %s is not positive", pendingRequestBytes);
         checkArgument(
@@ -54,6 +57,7 @@ public record NodeOptions(
                 shardCount,
                 value,
                 indexCacheBytes,
+                diskCacheBytes,
                 blockCacheBytes,
                 pendingRequestBytes,
                 failureTimeout,
@@ -73,6 +77,7 @@ public record NodeOptions(
         private OptionalInt shardCount = OptionalInt.empty();
         private EngineOptions engineOptions = EngineOptions.DEFAULT;
         private long indexCacheBytes = Runtime.getRuntime().maxMemory() / 8;
+        private long diskCacheBytes;
         private long blockCacheBytes = indexCacheBytes;
         private long pendingRequestBytes = indexCacheBytes;
         private Duration failureTimeout = Duration.ofMillis(300);
@@ -103,6 +108,11 @@ public record NodeOptions(
             return this;
         }
 
+        public Builder diskCacheBytes(long byteCount) {
+            diskCacheBytes = byteCount;
+            return this;
+        }
+
         public Builder blockCacheBytes(long byteCount) {
             blockCacheBytes = byteCount;
             return this;
@@ -128,6 +138,7 @@ public record NodeOptions(
                     shardCount,
                     engineOptions,
                     indexCacheBytes,
+                    diskCacheBytes,
                     blockCacheBytes,
                     pendingRequestBytes,
                     failureTimeout,

@@ -78,6 +78,7 @@ final class CounterRecorder {
                 injectedCounts,
                 table.getObjectCount(),
                 table.getStoredBytes(),
+                table.getStoredBytesByClass(),
                 costUsd,
                 overhead);
     }

@@ -20,6 +20,7 @@ public record Counters(
         Map<Long, Long> injectedCounts,
         long objectCount,
         long storedBytes,
+        Map<KeyClass, Long> storedBytesByClass,
         double costUsd,
         Overhead overhead) {
 

@@ -1,9 +1,11 @@
 package io.varve.simulator;
 
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The objects of all buckets, sorted by path ({@code bucket/key}). Subclasses decide where the bodies are kept. */
 abstract class ObjectTable implements AutoCloseable {
     private final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
-    private final LongAdder storedBytes = new LongAdder();
+    private final Map<KeyClass, LongAdder> storedBytes = new ConcurrentHashMap<>();
 
     /** Executes a request, atomically for each key. The future completes when all state that it saw is durable. */
     abstract CompletableFuture<Response> executeRequest(S3Request request, FaultPlan plan);
@@ -38,17 +40,24 @@ abstract class ObjectTable implements AutoCloseable {
     }
 
     final long getStoredBytes() {
-        return storedBytes.sum();
+        return storedBytes.values().stream().mapToLong(LongAdder::sum).sum();
+    }
+
+    final Map<KeyClass, Long> getStoredBytesByClass() {
+        Map<KeyClass, Long> sums = new EnumMap<>(KeyClass.class);
+        storedBytes.forEach((keyClass, bytes) -> sums.put(keyClass, bytes.sum()));
+        return sums;
     }
 
     /** Replaces the entry of {@code path}, or removes it if {@code object} is null, and releases the previous body. */
     final void setEntry(String path, @Nullable StoredObject object) {
         StoredObject previous = object == null ? objects.remove(path) : objects.put(path, object);
+        LongAdder classBytes = storedBytes.computeIfAbsent(KeyClass.classifyKey(path), unused -> new LongAdder());
         if (object != null) {
-            storedBytes.add(object.body().getSize());
+            classBytes.add(object.body().getSize());
         }
         if (previous != null) {
-            storedBytes.add(-previous.body().getSize());
+            classBytes.add(-previous.body().getSize());
             previous.body().release();
         }
     }

@@ -6,6 +6,8 @@ import static io.varve.engine.flow.ChunkPool.CHUNK_BYTES;
 import com.google.protobuf.ByteString;
 import io.varve.engine.flow.ChunkPool;
 import io.varve.engine.flow.ChunkPool.Chunk;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.RecentBlocks;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.OpenPack;
 import io.varve.protocol.ByteStrings;
@@ -34,13 +36,15 @@ final class PackBuffer {
     int byteCount;
 
     private final ChunkPool chunkPool;
+    private final RecentBlocks recentBlocks;
     private final List<Chunk> chunks = new ArrayList<>();
     private int checksum;
 
-    PackBuffer(OpenPack pack, ChunkPool chunkPool) {
+    PackBuffer(OpenPack pack, MemoryPool memoryPool) {
         this.position = pack.position();
         this.name = pack.name();
-        this.chunkPool = chunkPool;
+        this.chunkPool = memoryPool.getChunkPool();
+        this.recentBlocks = memoryPool.getRecentBlocks();
     }
 
     /** Copies the inline blocks of {@code decision}, and returns them. The caller must release each. */
@@ -54,13 +58,13 @@ final class PackBuffer {
                 byteCount);
         int owner = BlockOwners.computeOwner(decision.getInlineDatabase());
         List<ObjectBody> blocks = new ArrayList<>(decision.getInlineBlocks().size());
-        decision.getInlineBlocks().forEach(block -> blocks.add(addBlock(owner, block)));
+        decision.getInlineBlocks().forEach(block -> blocks.add(addBlock(decision.getInlineDatabase(), owner, block)));
         checksumSum += decision.getInlineChecksumSum();
         bytesByDatabase.merge(decision.getInlineDatabase(), byteCount - expected.byteCount(), Integer::sum);
         return blocks;
     }
 
-    private ObjectBody addBlock(int owner, Decision.InlineBlock block) {
+    private ObjectBody addBlock(String database, int owner, Decision.InlineBlock block) {
         ByteString data = block.data();
         owners.add(owner);
         blockSizes.add(data.size());
@@ -76,9 +80,12 @@ final class PackBuffer {
             offset += length;
             byteCount += length;
         }
-        return data.size() < MIN_SHARED_BLOCK_BYTES
-                ? ObjectBody.of(ByteStrings.listBuffers(List.of(data)), block.checksum(), () -> {})
-                : shareBytes(startOffset, block.checksum());
+        if (data.size() < MIN_SHARED_BLOCK_BYTES) {
+            return ObjectBody.of(ByteStrings.listBuffers(List.of(data)), block.checksum(), () -> {});
+        }
+        ObjectBody body = shareBytes(startOffset, block.checksum());
+        recentBlocks.addBlock(new RecentBlocks.Key(database, block.contentHash(), data.size(), block.checksum()), body);
+        return body;
     }
 
     /** Returns the bytes from {@code startOffset} on. They retain only their own chunks, so a stalled write cannot keep a whole pack. */

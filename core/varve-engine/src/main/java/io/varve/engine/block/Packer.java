@@ -127,7 +127,7 @@ public final class Packer implements OpenPacks {
     public StreamChannel.InlineBlocks addBlocks(Decision decision) {
         OpenPack target = decision.getInlinePack();
         PackBuffer pack = buffersByDatabase.computeIfAbsent(
-                selectKey(decision.getInlineDatabase()), ignored -> new PackBuffer(target, memoryPool.getChunkPool()));
+                selectKey(decision.getInlineDatabase()), ignored -> new PackBuffer(target, memoryPool));
         List<ObjectBody> blocks = pack.addBlocks(decision);
         bufferedBytes += pack.byteCount - target.byteCount();
         return new StreamChannel.InlineBlocks(

@@ -95,7 +95,8 @@ final class GarbageScan {
             ByteString suffix =
                     index == firstIndex && !continuation.isEmpty() ? continuation.substring(1) : ByteString.EMPTY;
             Cursor cursor = openCursor(
-                    families.get(index), ByteString.copyFrom(databaseKey).concat(suffix).toByteArray());
+                    families.get(index),
+                    ByteString.copyFrom(databaseKey).concat(suffix).toByteArray());
             while (cursor.nextIncludingHidden()) {
                 ByteString key = ByteString.copyFrom(cursor.getKey());
                 if (cursor.isHidden()
@@ -184,7 +185,8 @@ final class GarbageScan {
         if (span.next() == null) {
             return Keys.getPrefixEnd(tableKey);
         }
-        // A restore does not record the last block id of its source, so the stride doubles until it passes that id, and then halves.
+        // A restore does not record the last block id of its source, so the stride doubles until it passes that id, and
+        // then halves.
         long blockId = block.getBlock().getId();
         boolean hasPassedSpan = false;
         for (long stride = MIN_STRIDE_IDS; stride >= MIN_STRIDE_IDS; stride = hasPassedSpan ? stride / 2 : 2 * stride) {

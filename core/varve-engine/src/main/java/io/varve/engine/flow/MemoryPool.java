@@ -47,7 +47,10 @@ public final class MemoryPool {
     /** An owner of at most this much may also use the last free bytes. */
     public static final long SMALL_OWNER_BYTES = 1 << 20;
 
+    private static final long MAX_RECENT_BLOCK_BYTES = 1 << 30;
+
     private final ChunkPool chunkPool = new ChunkPool();
+    private final RecentBlocks recentBlocks;
     private final long capacityBytes;
     private final long guaranteedBytes;
 
@@ -68,6 +71,7 @@ public final class MemoryPool {
         this.capacityBytes = capacityBytes;
         guaranteedBytes = capacityBytes / GUARANTEED_STAGE_COUNT / 2;
         headroomBytes = guaranteedBytes / 2;
+        recentBlocks = new RecentBlocks(Math.min(MAX_RECENT_BLOCK_BYTES, capacityBytes / 4));
     }
 
     public MemoryQueue getQueue(Stage stage) {
@@ -121,6 +125,11 @@ public final class MemoryPool {
     /** Returns the direct memory of packs, whose bytes their owners charge to {@link Stage#MEMORY_TABLES}. */
     public ChunkPool getChunkPool() {
         return chunkPool;
+    }
+
+    /** Returns a cache in direct memory, which is not charged to any stage. */
+    public RecentBlocks getRecentBlocks() {
+        return recentBlocks;
     }
 
     public long getCapacityBytes() {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One {@link Index#warmCache} call. */
@@ -20,6 +21,7 @@ final class CacheWarmer {
 
     private final Index index;
     private final int concurrency;
+    private final List<CompletableFuture<Void>> loads = new ArrayList<>();
 
     CacheWarmer(Index index, int concurrency) {
         this.concurrency = concurrency;
@@ -32,21 +34,54 @@ final class CacheWarmer {
                 .sorted(Comparator.comparing(family -> family.access))
                 .flatMap(this::selectSections)
                 .toList();
-        long remainingBytes = index.cache.reserveWarmBytes(
+        long heapBytes = index.cache.heapBudget.reserveBytes(
                 index.shardPrefix,
-                sections.stream().mapToLong(CacheWarmer::getWarmSize).sum());
-        List<CompletableFuture<?>> loads = new ArrayList<>();
+                sections.stream().mapToLong(CacheWarmer::getHeapSize).sum());
+        List<Section> otherSections = new ArrayList<>();
         for (Section section : sections) {
-            if (getWarmSize(section) <= remainingBytes) {
-                remainingBytes -= getWarmSize(section);
-                int predecessor = loads.size() - concurrency;
-                loads.add(
-                        predecessor < 0
-                                ? loadSection(section)
-                                : loads.get(predecessor).thenCompose(ignored -> loadSection(section)));
+            if (getHeapSize(section) <= heapBytes) {
+                heapBytes -= getHeapSize(section);
+                queueLoad(section, () -> loadIntoHeap(section));
+            } else {
+                otherSections.add(section);
             }
         }
-        return CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new));
+        // A handover does not wait for the disk, which can take gigabytes.
+        CompletableFuture<Void> heapLoads = CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new));
+        if (index.cache.disk != null) {
+            queueDiskLoads(index.cache.disk, otherSections);
+        }
+        return heapLoads;
+    }
+
+    private void queueDiskLoads(DiskCache disk, List<Section> sections) {
+        long diskBytes = index.cache.diskBudget.reserveBytes(
+                index.shardPrefix,
+                sections.stream().mapToLong(CacheWarmer::getDiskSize).sum());
+        for (Section section : sections) {
+            diskBytes -= getDiskSize(section);
+            if (diskBytes >= 0 && !listMissingExtents(section).isEmpty()) {
+                queueLoad(section, () -> {
+                    List<Extent> extents = listMissingExtents(section);
+                    return index.loader
+                            .readExtents(extents, Priority.BACKGROUND)
+                            .thenAccept(contents -> {
+                                for (int position = 0; position < extents.size(); position++) {
+                                    disk.putExtent(extents.get(position), contents.get(position));
+                                }
+                            });
+                });
+            }
+        }
+    }
+
+    /** A merge can replace and delete {@code section} meanwhile. */
+    private void queueLoad(Section section, Supplier<CompletableFuture<Void>> loader) {
+        int predecessor = loads.size() - concurrency;
+        loads.add((predecessor < 0 ? loader.get() : loads.get(predecessor).thenCompose(ignored -> loader.get()))
+                .exceptionallyCompose(error -> index.runs.containsSection(section)
+                        ? CompletableFuture.failedFuture(error)
+                        : CompletableFuture.completedFuture(null)));
     }
 
     private Stream<Section> selectSections(Family family) {
@@ -57,22 +92,42 @@ final class CacheWarmer {
                 : sections;
     }
 
-    private static long getWarmSize(Section section) {
-        long pagesSize = section.family.access == Family.Access.RESIDENT ? section.getLiveSize() : 0;
-        return pagesSize + section.layout.getFooterSize();
+    /** Returns the extents that every lookup in {@code section} chooses from. Absent keys need no footer beside a filter in parts. */
+    private static List<Extent> listLookupExtents(Section section) {
+        return section.family.access == Family.Access.POINT && !section.filterExtents.isEmpty()
+                ? section.filterExtents
+                : Stream.concat(Stream.of(section.footerExtent), section.filterExtents.stream())
+                        .toList();
     }
 
-    private CompletableFuture<?> loadSection(Section section) {
+    private List<Extent> listMissingExtents(Section section) {
+        return listLookupExtents(section).stream()
+                .filter(extent -> !index.cache.containsExtent(extent))
+                .toList();
+    }
+
+    private static long getHeapSize(Section section) {
+        long pagesSize = section.family.access == Family.Access.RESIDENT ? section.getLiveSize() : 0;
+        return pagesSize
+                + listLookupExtents(section).stream().mapToLong(Extent::size).sum();
+    }
+
+    private static long getDiskSize(Section section) {
+        return listLookupExtents(section).stream()
+                .mapToLong(extent -> DiskCache.computeSlotBytes(extent.size()))
+                .sum();
+    }
+
+    private CompletableFuture<Void> loadIntoHeap(Section section) {
         return index.loader
-                .loadFooter(section, Priority.FOREGROUND)
-                .thenCompose(footer -> index.loader.loadExtents(
+                .loadExtents(listLookupExtents(section), CachePartition.COMMIT, Priority.FOREGROUND)
+                .thenCompose(contents -> index.loader.loadExtents(
                         section.family.access == Family.Access.RESIDENT
-                                ? section.getPageExtents(footer, section.startKey, section.endKey)
+                                ? section.getPageExtents(
+                                        new SectionFooter(contents.get(0)), section.startKey, section.endKey)
                                 : List.of(),
                         CachePartition.COMMIT,
                         Priority.FOREGROUND))
-                .exceptionallyCompose(error -> index.runs.containsSection(section)
-                        ? CompletableFuture.failedFuture(error)
-                        : CompletableFuture.completedFuture(List.of()));
+                .thenAccept(ignored -> {});
     }
 }

@@ -11,6 +11,7 @@ final class EncodedSection {
     final byte[] startKey;
     byte[] endKey = ByteArrays.EMPTY;
     byte[] footer = ByteArrays.EMPTY;
+    List<byte[]> filterParts = List.of();
     final SectionLayout.Builder layout = SectionLayout.newBuilder();
 
     EncodedSection(Family family, byte[] startKey) {
@@ -19,6 +20,6 @@ final class EncodedSection {
     }
 
     int getSize() {
-        return layout.getPagesSize() + footer.length;
+        return Section.computeSize(layout);
     }
 }

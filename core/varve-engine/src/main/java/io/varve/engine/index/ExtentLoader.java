@@ -6,6 +6,8 @@ import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import java.nio.ByteBuffer;
@@ -13,12 +15,21 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies extents. Adjacent extents share a store request, and so do concurrent loads of one extent. */
 final class ExtentLoader {
     /** Larger ranges are split, because parallel requests transfer them sooner. */
     private static final int MAX_REQUEST_BYTES = 2 << 20;
+
+    /** One store request returns more extents than this at a lower cost than the disk. */
+    private static final int MAX_DISK_EXTENT_COUNT = 16;
+
+    /** After this time, the store probably answers before the disk. */
+    private static final long DISK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final StoreClient store;
     private final IndexCache cache;
@@ -52,6 +63,9 @@ final class ExtentLoader {
             byte[] cached = cache.get(extent);
             CompletableFuture<byte[]> content =
                     cached == null ? pendingReads.get(extent) : CompletableFuture.completedFuture(cached);
+            if (content == null && extents.size() <= MAX_DISK_EXTENT_COUNT) {
+                content = readFromDisk(extent, priority);
+            }
             if (content == null) {
                 if (!range.isEmpty() && !canExtendRange(range, extent)) {
                     readRange(range, priority);
@@ -67,6 +81,30 @@ final class ExtentLoader {
             readRange(range, priority);
         }
         return Futures.collectResults(contents);
+    }
+
+    /** Returns null if the disk cannot supply {@code extent}. If it fails or stalls, the store does. */
+    private @Nullable CompletableFuture<byte[]> readFromDisk(Extent extent, Priority priority) {
+        CompletableFuture<Optional<byte[]>> read = cache.disk == null ? null : cache.disk.readExtent(extent);
+        if (read == null) {
+            return null;
+        }
+        CompletableFuture<byte[]> content = new CompletableFuture<>();
+        pendingReads.put(extent, content);
+        EventLoop eventLoop = store.getEventLoop();
+        Cancellable timer = eventLoop.schedule(DISK_TIMEOUT_NANOS, () -> read.complete(Optional.empty()));
+        read.whenCompleteAsync(
+                (bytes, error) -> {
+                    timer.cancel();
+                    if (error == null && bytes.isPresent()) {
+                        pendingReads.remove(extent);
+                        content.complete(bytes.get());
+                    } else {
+                        readRange(List.of(extent), priority);
+                    }
+                },
+                eventLoop);
+        return content;
     }
 
     private static boolean canExtendRange(List<Extent> range, Extent extent) {

@@ -90,7 +90,7 @@ public final class Index {
         return runs.toManifest();
     }
 
-    /** Loads the footers and resident pages that commits need, as far as the cache has room for them. */
+    /** Loads the filters and resident pages that commits need, as far as the cache has room for them. */
     public CompletableFuture<Void> warmCache() {
         return new CacheWarmer(this, CacheWarmer.URGENT_SECTION_COUNT).loadSections();
     }

@@ -1,39 +1,50 @@
 package io.varve.engine.index;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.runtime.Environment;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The verified index pages and footers of all shards of a node. Thread-safe; a hit takes no lock. Eviction is
- * deterministic: it applies the CLOCK algorithm to the partition that most exceeds its share.
+ * deterministic: it applies the CLOCK algorithm to the partition that most exceeds its share. Evicted extents move to the
+ * {@link DiskCache}, if there is one.
  */
 public final class IndexCache {
     private static final int ENTRY_OVERHEAD_BYTES = 160;
-    private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final int HEAP_BYTES_PER_MERGED_BYTE = 64;
+
+    /** With the default sizes, the disk admits the same merges as the heap. */
+    private static final int DISK_BYTES_PER_MERGED_BYTE = 2048;
 
     private final long maxBytes;
-    private final Environment environment;
     private final Map<Extent, Entry> entries = new ConcurrentHashMap<>();
     private final Map<CachePartition, EvictionQueue> queues = new EnumMap<>(CachePartition.class);
-    private final Map<String, Reservation> reservationsByShard = new HashMap<>();
+    final @Nullable DiskCache disk;
+    final WarmBudget heapBudget;
+    final WarmBudget diskBudget;
     private long sizeBytes;
 
     public IndexCache(long maxBytes, Environment environment) {
+        this(maxBytes, null, environment);
+    }
+
+    public IndexCache(long maxBytes, @Nullable DiskCache disk, Environment environment) {
         checkArgument(maxBytes >= 0, "maxBytes is %s; the minimum is 0", maxBytes);
         this.maxBytes = maxBytes;
-        this.environment = environment;
+        this.disk = disk;
+        this.heapBudget = new WarmBudget((long) (maxBytes * CachePartition.COMMIT.share), environment);
+        // The ring renews an entry only in its older half.
+        this.diskBudget = new WarmBudget(disk == null ? 0 : disk.getCapacityBytes() / 2, environment);
     }
 
     /** Returns the heap size of the cached data, which is at most {@code maxBytes}. */
@@ -43,6 +54,18 @@ public final class IndexCache {
 
     long getMaxBytes() {
         return maxBytes;
+    }
+
+    /** Returns the size of the largest merge whose pages are cached. */
+    long getMaxCachedMergeBytes() {
+        return Math.max(
+                maxBytes / HEAP_BYTES_PER_MERGED_BYTE,
+                disk == null ? 0 : disk.getCapacityBytes() / DISK_BYTES_PER_MERGED_BYTE);
+    }
+
+    /** Returns whether {@code extent} is in the heap or on disk. */
+    boolean containsExtent(Extent extent) {
+        return entries.containsKey(extent) || (disk != null && disk.containsExtent(extent));
     }
 
     @Nullable
@@ -63,38 +86,29 @@ public final class IndexCache {
         entry.queue.entries.add(entry);
         addSize(entry.queue, estimateEntryBytes(extent));
         while (sizeBytes > maxBytes) {
-            remove(Collections.max(queues.values(), Comparator.comparingDouble(EvictionQueue::getLoad))
-                    .selectVictim());
+            Entry victim = Collections.max(queues.values(), Comparator.comparingDouble(EvictionQueue::getLoad))
+                    .selectVictim();
+            if (disk != null) {
+                disk.putExtent(victim.extent, requireNonNull(victim.bytes));
+            }
+            removeFromHeap(victim.extent);
         }
     }
 
     synchronized void remove(Extent extent) {
+        removeFromHeap(extent);
+        if (disk != null) {
+            disk.removeExtent(extent);
+        }
+    }
+
+    private void removeFromHeap(Extent extent) {
         Entry entry = entries.remove(extent);
         if (entry != null) {
             entry.bytes = null;
             entry.queue.entries.remove(entry);
             addSize(entry.queue, -estimateEntryBytes(extent));
         }
-    }
-
-    /**
-     * Returns how many of {@code requestedBytes} a shard may load ahead of use. Without a node-wide limit, shards that do
-     * not fit together would evict and reload each other's data at every checkpoint.
-     */
-    synchronized long reserveWarmBytes(String shardPrefix, long requestedBytes) {
-        long nowNanos = environment.nanoTime();
-        reservationsByShard.remove(shardPrefix);
-        reservationsByShard
-                .values()
-                .removeIf(reservation -> nowNanos - reservation.timeNanos > RESERVATION_TIMEOUT_NANOS);
-        long capacity = (long) (maxBytes * CachePartition.COMMIT.share);
-        long freeBytes = capacity
-                - reservationsByShard.values().stream()
-                        .mapToLong(Reservation::bytes)
-                        .sum();
-        long grantedBytes = Math.min(requestedBytes, Math.max(freeBytes, capacity / (reservationsByShard.size() + 1)));
-        reservationsByShard.put(shardPrefix, new Reservation(grantedBytes, nowNanos));
-        return grantedBytes;
     }
 
     private static long estimateEntryBytes(Extent extent) {
@@ -141,7 +155,7 @@ public final class IndexCache {
             return sizeBytes / partition.share;
         }
 
-        Extent selectVictim() {
+        Entry selectVictim() {
             Entry oldest = entries.iterator().next();
             for (int remaining = entries.size(); remaining > 0 && oldest.isReferenced; remaining--) {
                 oldest.isReferenced = false;
@@ -149,9 +163,7 @@ public final class IndexCache {
                 entries.add(oldest);
                 oldest = entries.iterator().next();
             }
-            return oldest.extent;
+            return oldest;
         }
     }
-
-    private record Reservation(long bytes, long timeNanos) {}
 }

@@ -36,6 +36,8 @@ public final class IndexFiles {
                             layout.getFooterSize(),
                             layout.getFooterChecksum())
                     .toByteArray());
+            Section.listFilterExtents(key, layout)
+                    .forEach(part -> verifyRange(key, body, part.offset(), part.size(), part.checksum()));
             for (int pageIndex = 0; footer.getPageOffset(pageIndex) < layout.getPagesSize(); pageIndex++) {
                 verifyRange(
                         key,

@@ -176,6 +176,14 @@ final class IndexRead<T> implements IndexView {
             if (section == null) {
                 continue;
             }
+            List<Extent> parts = section.filterExtents;
+            if (!parts.isEmpty()) {
+                byte[] filter = extents.getOrLoadFilter(section, parts.get(BloomFilter.selectPart(hash, parts.size())));
+                hasMissed |= filter == null;
+                if (filter == null || !BloomFilter.mayContain(filter, 0, hash)) {
+                    continue;
+                }
+            }
             byte[] footerBytes = extents.getOrLoadFooter(section);
             if (footerBytes == null) {
                 hasMissed = true;

@@ -15,9 +15,6 @@ final class Merge {
     /** The sections of each run that one step considers. */
     private static final int MAX_STEP_SECTIONS = 3;
 
-    /** The pages of a merge are cached if its input is at most this fraction of the cache. */
-    private static final double MAX_CACHED_FRACTION = 1.0 / 64;
-
     private final Index index;
     private final SectionWriter writer;
     private final IndexOptions options;
@@ -33,8 +30,8 @@ final class Merge {
         this.options = options;
         this.family = family;
         this.inputs = inputs;
-        this.isRecentData = inputs.stream().mapToLong(SortedRun::getLiveSize).sum()
-                <= index.cache.getMaxBytes() * MAX_CACHED_FRACTION;
+        this.isRecentData =
+                inputs.stream().mapToLong(SortedRun::getLiveSize).sum() <= index.cache.getMaxCachedMergeBytes();
         List<SortedRun> runs = index.runs.getRuns(family);
         runs.add(runs.indexOf(inputs.get(inputs.size() - 1)) + 1, output);
     }

@@ -67,8 +67,25 @@ final class PinnedExtents {
         return footer;
     }
 
+    /** Returns the part {@code extent} of the filter of {@code section}, or starts loading it and returns null. */
+    byte @Nullable [] getOrLoadFilter(Section section, Extent extent) {
+        byte[] filter = findContent(extent);
+        if (filter == null) {
+            startLoad(section, List.of(extent), CachePartition.forFooter(section.family));
+            // The key probably exists, so this saves a round trip to the store.
+            if (section.family.access != Family.Access.POINT && !index.cache.containsExtent(extent)) {
+                getOrLoadFooter(section);
+            }
+        }
+        return filter;
+    }
+
     byte @Nullable [] getPage(Extent extent) {
         accessedBytes += extent.size();
+        return findContent(extent);
+    }
+
+    private byte @Nullable [] findContent(Extent extent) {
         byte[] page = contents.isEmpty() ? null : contents.get(extent);
         if (page == null) {
             page = index.cache.get(extent);

@@ -1,12 +1,12 @@
 package io.varve.engine.index;
 
-import java.util.Comparator;
-import java.util.Arrays;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,7 +56,7 @@ final class Purge {
 
     /** Only small sections share a file. Ledger trimming, which lowers end keys, concerns no purged family. */
     private boolean mayRetainDeadBytes(Section section) {
-        return section.layout.getPagesSize() + section.layout.getFooterSize() < options.getSmallSectionBytes()
+        return Section.computeSize(section.layout) < options.getSmallSectionBytes()
                 || (!section.hasExactStart && families.contains(section.family));
     }
 

@@ -1,7 +1,7 @@
 package io.varve.engine.index;
 
-import io.varve.protocol.runtime.Futures;
 import io.varve.engine.store.Priority;
+import io.varve.protocol.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +44,8 @@ final class PurgeSeek {
     private static byte[] findCleanEnd(SortedRun run, byte[] startKey, byte[] limitKey) {
         return run.sections.stream()
                 .skip(run.findSectionIndex(startKey))
-                .takeWhile(section -> !section.layout.getHasTombstones() && !ByteArrays.isLess(limitKey, section.endKey))
+                .takeWhile(
+                        section -> !section.layout.getHasTombstones() && !ByteArrays.isLess(limitKey, section.endKey))
                 .map(section -> section.endKey)
                 .reduce(startKey, ByteArrays::max);
     }

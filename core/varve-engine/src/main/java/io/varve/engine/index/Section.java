@@ -3,6 +3,7 @@ package io.varve.engine.index;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.format.SectionLayout;
+import io.varve.engine.format.SectionLayoutOrBuilder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +17,9 @@ final class Section {
     final IndexFile file;
     final SectionLayout layout;
     final Extent footerExtent;
+
+    /** The parts of the filter, or none if the footer has it. */
+    final List<Extent> filterExtents;
 
     /** Inclusive. */
     byte[] startKey;
@@ -38,7 +42,8 @@ final class Section {
     private IndexCache.@Nullable Entry footerEntry;
 
     Section(String shardPrefix, Family family, IndexFile file, SectionLayout layout, byte[] startKey, byte[] endKey) {
-        for (int size : new int[] {layout.getOffset(), layout.getPagesSize(), layout.getFooterSize()}) {
+        long filterBytes = (long) layout.getFilterPartSize() * layout.getFilterPartChecksumsCount();
+        for (long size : new long[] {layout.getOffset(), layout.getPagesSize(), layout.getFooterSize(), filterBytes}) {
             checkArgument(
                     size >= 0 && size <= MAX_SECTION_BYTES,
                     "Section offset or size is %s; expected 0 to %s",
@@ -56,6 +61,23 @@ final class Section {
                 layout.getOffset() + layout.getPagesSize(),
                 layout.getFooterSize(),
                 layout.getFooterChecksum());
+        this.filterExtents = listFilterExtents(footerExtent.objectKey(), layout);
+    }
+
+    /** Returns the size of the pages, the footer and the filter. */
+    static int computeSize(SectionLayoutOrBuilder layout) {
+        return layout.getPagesSize()
+                + layout.getFooterSize()
+                + layout.getFilterPartSize() * layout.getFilterPartChecksumsCount();
+    }
+
+    static List<Extent> listFilterExtents(String objectKey, SectionLayout layout) {
+        int offset = layout.getOffset() + layout.getPagesSize() + layout.getFooterSize();
+        int partSize = layout.getFilterPartSize();
+        return IntStream.range(0, layout.getFilterPartChecksumsCount())
+                .mapToObj(index -> new Extent(
+                        objectKey, offset + index * partSize, partSize, layout.getFilterPartChecksums(index)))
+                .toList();
     }
 
     byte @Nullable [] getCachedFooter(IndexCache cache) {
@@ -91,7 +113,8 @@ final class Section {
         byte[] footer = getCachedFooter(cache);
         if (footer != null) {
             getPageExtents(new SectionFooter(footer), ByteArrays.EMPTY, endKey).forEach(cache::remove);
-            cache.remove(footerExtent);
         }
+        cache.remove(footerExtent);
+        filterExtents.forEach(cache::remove);
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.engine.index;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -128,7 +129,16 @@ final class SectionEncoder {
         int bitsPerKey = family.access == Family.Access.POINT
                 ? BloomFilter.PRECISE_BITS_PER_KEY
                 : BloomFilter.DEFAULT_BITS_PER_KEY;
-        section.footer = footer.encodeFooter(BloomFilter.buildFilter(keyHashes, keyCount, bitsPerKey));
+        List<byte[]> filters = BloomFilter.buildParts(keyHashes, keyCount, bitsPerKey, options.pageBytes());
+        // A lookup then loads one page's worth of a large filter, and the footer only if that accepts the key.
+        boolean hasParts = filters.size() > 1;
+        section.footer = footer.encodeFooter(hasParts ? BloomFilter.buildAcceptingFilter() : filters.get(0));
+        if (hasParts) {
+            section.filterParts = filters;
+            section.layout
+                    .setFilterPartSize(filters.get(0).length)
+                    .addAllFilterPartChecksums(Lists.transform(filters, ByteArrays::computeChecksum));
+        }
         section.endKey = ByteArrays.getSuccessor(page.copyLastKey());
         section.layout
                 .setPagesSize(footer.getPagesSize())

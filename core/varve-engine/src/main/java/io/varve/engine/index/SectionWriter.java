@@ -102,7 +102,14 @@ final class SectionWriter {
                 || (isRecentData && section.family.access != Family.Access.POINT);
         List<byte[]> pages = cachePages ? encoded.pages : List.of();
         byte[] footerBytes = encoded.footer;
+        List<byte[]> filterParts = encoded.filterParts;
         return () -> {
+            for (int partIndex = 0; partIndex < filterParts.size(); partIndex++) {
+                index.cache.put(
+                        section.filterExtents.get(partIndex),
+                        filterParts.get(partIndex),
+                        CachePartition.forFooter(section.family));
+            }
             index.cache.put(section.footerExtent, footerBytes, CachePartition.forFooter(section.family));
             SectionFooter footer = new SectionFooter(footerBytes);
             for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
@@ -155,6 +162,7 @@ final class SectionWriter {
             SectionLayout layout = encoded.layout.setOffset(size).build();
             encoded.pages.forEach(page -> parts.add(UnsafeByteOperations.unsafeWrap(page)));
             parts.add(UnsafeByteOperations.unsafeWrap(encoded.footer));
+            encoded.filterParts.forEach(part -> parts.add(UnsafeByteOperations.unsafeWrap(part)));
             size += encoded.getSize();
             return new Section(index.shardPrefix, encoded.family, name, layout, encoded.startKey, encoded.endKey);
         }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * runs again from the start if it needs an uncached page, so it must have no other effect.
  */
 public final class Decision {
-    /** The stored bytes of a block, and their CRC-32C. */
-    public record InlineBlock(ByteString data, int checksum) {}
+    /** The stored bytes of a block, their CRC-32C, and the hash of the uncompressed bytes. */
+    public record InlineBlock(ByteString data, int checksum, ByteString contentHash) {}
 
     private final IndexView view;
     private final long logPosition;
@@ -136,7 +136,7 @@ public final class Decision {
                 // The node has compared a supplied checksum with the data.
                 .setChecksum(added.hasDataChecksum() ? added.getDataChecksum() : ByteStrings.computeChecksum(block))
                 .build();
-        inlineBlocks.add(new InlineBlock(block, location.getChecksum()));
+        inlineBlocks.add(new InlineBlock(block, location.getChecksum(), added.getContentHash()));
         inlineBytes += block.size();
         inlineChecksumSum += location.getChecksum();
         return location;

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A leader's index on a virtual store. */
 final class IndexFixture {
@@ -39,6 +40,9 @@ final class IndexFixture {
     double faultProbability;
     long jitterNanos;
     boolean failsReads;
+
+    /** Creates the disk cache of each leader from the next failover on. */
+    Supplier<DiskCache> diskCacheFactory = () -> null;
 
     private final IndexOptions options;
     private int epoch;
@@ -61,7 +65,7 @@ final class IndexFixture {
     void failOver() {
         writer.close();
         epoch++;
-        cache = new IndexCache(cache.getMaxBytes(), environment);
+        cache = new IndexCache(cache.getMaxBytes(), diskCacheFactory.get(), environment);
         index = new Index(client, cache, SHARD_PREFIX, index.getManifest());
         writer = new IndexWriter(index, "index/" + epoch + "/", options);
     }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.IndexManifest;
+import io.varve.protocol.runtime.EventLoop;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,8 +23,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +56,24 @@ class IndexModelTest {
         simulation.isPurging = true;
         simulation.runOperations();
         assertThat(simulation.purgeCount).isPositive();
+    }
+
+    /** The ring is small, so it wraps while reads are in progress, and some of its calls outlast their timeout. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 3, 4})
+    void matchesModelWithDiskCache(long seed, @TempDir Path directory) throws IOException {
+        Simulation simulation = new Simulation(seed);
+        IndexFixture fixture = simulation.fixture;
+        EventLoop diskLoop = fixture.environment.newEventLoop();
+        Executor executor = task -> diskLoop.schedule(
+                simulation.random.nextLong((simulation.random.nextInt(50) == 0 ? 100 : 1) * IndexFixture.LATENCY_NANOS),
+                task);
+        try (ScratchFile file = ScratchFile.create(directory)) {
+            // The caches of successive leaders also overwrite each other's entries.
+            fixture.diskCacheFactory = () -> new DiskCache(file, 2 << 20, executor);
+            fixture.failOver();
+            simulation.runOperations();
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.varve.engine.index.IndexFixture.encodeLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -181,8 +182,7 @@ class IndexStoreCostTest {
         fixture.index.applyBatch(deletion);
         fixture.flushAndMerge();
         fixture.failOver();
-        int entryCount =
-                fixture.read(view -> countEntries(view.scanUpTo(Family.REMOVED_BLOCKS, MIN_KEY, MAX_KEY, 10)));
+        int entryCount = fixture.read(view -> countEntries(view.scanUpTo(Family.REMOVED_BLOCKS, MIN_KEY, MAX_KEY, 10)));
         assertThat(entryCount).isEqualTo(9);
         assertThat(fixture.store.usage.readCount).isEqualTo(4);
         assertThat(fixture.store.usage.readBytes).isLessThan(fixture.store.usage.writtenBytes / 20);
@@ -192,9 +192,10 @@ class IndexStoreCostTest {
     void filtersRejectAllButOneInTenThousandAbsentKeys() {
         long[] hashes =
                 LongStream.range(0, 50_000).map(IndexStoreCostTest::hashNumber).toArray();
-        byte[] filter = BloomFilter.buildFilter(hashes, hashes.length, BloomFilter.PRECISE_BITS_PER_KEY);
+        List<byte[]> parts = BloomFilter.buildParts(hashes, hashes.length, BloomFilter.PRECISE_BITS_PER_KEY, 16 << 10);
         long falsePositiveCount = LongStream.range(50_000, 5_050_000)
-                .filter(number -> BloomFilter.mayContain(filter, 0, hashNumber(number)))
+                .map(IndexStoreCostTest::hashNumber)
+                .filter(hash -> BloomFilter.mayContain(parts.get(BloomFilter.selectPart(hash, parts.size())), 0, hash))
                 .count();
         assertThat(falsePositiveCount).isBetween(350L, 550L);
     }

@@ -139,7 +139,6 @@ class PurgeTest {
                 fixture.writer.purgeRanges(List.of(Family.BLOCKS), List.of(newRange(0, Long.MAX_VALUE))));
 
         long readBytes = fixture.store.usage.readBytes;
-        System.out.println("PURGE " + entryCount + " " + readBytes);
         assertThat(readLiveFiles(fixture)).doesNotContain(marker);
         return readBytes;
     }

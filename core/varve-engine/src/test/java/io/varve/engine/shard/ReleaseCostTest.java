@@ -1,6 +1,5 @@
 package io.varve.engine.shard;
 
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.index.IndexOptions;
@@ -9,6 +8,7 @@ import io.varve.protocol.v1.Request;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -31,14 +31,14 @@ class ReleaseCostTest {
     void releaseOfOneBlockCostsAboutTheSameInATenfoldDatabase(History history) {
         Cost small = measureRelease(history, 500);
         Cost large = measureRelease(history, 5000);
-        System.out.println("COST " + history + " " + small + " " + large);
         assertThat(large.decisionCount()).isLessThanOrEqualTo(small.decisionCount() + 5);
-        // The larger index has more runs, and a purge reads a few sections of each.
-        assertThat(large.indexBytes()).isLessThan(3 * small.indexBytes());
+        // The runs, of which a purge reads a few sections each, and the probes below a restore grow logarithmically.
+        assertThat(large.indexBytes()).isLessThan(5 * small.indexBytes());
     }
 
     private static Cost measureRelease(History history, int versionCount) {
-        ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT.withIndex(new IndexOptions(1024, 16 << 10, 4)));
+        ShardFixture fixture =
+                new ShardFixture(1, EngineOptions.DEFAULT.withIndex(new IndexOptions(1024, 16 << 10, 4)));
         fixture.indexCacheBytes = 64 << 10;
         ShardFixture.TestNode leader = fixture.startLeaderWithDatabase();
         leader.execute(fixture.newCommit("first", "second"));
@@ -68,7 +68,9 @@ class ReleaseCostTest {
         expireVersions(fixture, leader, 3);
 
         assertThat(leader.getUsage().getStoredBytes()).isLessThan(storedBytes);
-        return new Cost(leader.shard.getStatus().durablePosition() - startPosition, leader.connection.getIndexByteCount() - startBytes);
+        return new Cost(
+                leader.shard.getStatus().durablePosition() - startPosition,
+                leader.connection.getIndexByteCount() - startBytes);
     }
 
     private static void expireVersions(ShardFixture fixture, ShardFixture.TestNode leader, long beforeVersion) {

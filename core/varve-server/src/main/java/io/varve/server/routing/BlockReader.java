@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
+import io.varve.engine.flow.RecentBlocks;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
@@ -21,6 +22,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.StoredRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -85,7 +87,7 @@ public final class BlockReader {
             if (!reservation.tryResize(RequestMemory.estimateArrayBytes(getSpanBytes(locations)))) {
                 return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
             }
-            return readBlock(block, new CacheKey(shard, locations))
+            return readBlock(request.getDatabase(), block, new CacheKey(shard, locations))
                     .whenComplete((content, error) -> reservation.release())
                     .thenApply(content -> EpochPositions.copyPosition(response, content))
                     .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
@@ -130,12 +132,25 @@ public final class BlockReader {
                 : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error));
     }
 
-    private CompletableFuture<Response> readBlock(LocatedBlock block, CacheKey key) {
-        CompletableFuture<ByteString> read = cache.get(
-                key,
-                ignored -> key.locations().get(0).equals(block.getLocation())
-                        ? blockStore.readBlock(key.shard(), block.getLocation())
-                        : blockStore.readParts(key.shard(), key.locations()));
+    private CompletableFuture<Response> readBlock(String database, LocatedBlock block, CacheKey key) {
+        BlockLocation location = block.getLocation();
+        boolean isWholeBlock = key.locations().get(0).equals(location);
+        Optional<ByteString> recentData = isWholeBlock
+                ? memoryPool
+                        .getRecentBlocks()
+                        .findBlock(new RecentBlocks.Key(
+                                database,
+                                block.getBlock().getContentHash(),
+                                location.getSize(),
+                                location.getChecksum()))
+                : Optional.empty();
+        CompletableFuture<ByteString> read = recentData
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> cache.get(
+                        key,
+                        ignored -> isWholeBlock
+                                ? blockStore.readBlock(key.shard(), location)
+                                : blockStore.readParts(key.shard(), key.locations())));
         return read.whenComplete((data, error) -> {
                     if (error != null) {
                         cache.asMap().remove(key, read);

@@ -36,6 +36,9 @@ final class ClusterOptions {
     /** A log keeps its segments for about this time, with hedged copies. */
     private static final double LOG_SECONDS = 30;
 
+    /** An expired block stays in the store for about this time. */
+    private static final double RECLAMATION_SECONDS = 100;
+
     /** With discarded bodies, the store keeps one in this many block objects. */
     static final int BODY_SAMPLE_INTERVAL = 16;
 
@@ -157,6 +160,10 @@ final class ClusterOptions {
         double keptSeconds = traffic.payload().discardsBodies()
                 ? Math.min(seconds, BodySampling.DEFAULT_DELAY.toSeconds() + seconds / BODY_SAMPLE_INTERVAL)
                 : seconds * (hasPeer ? 1 + PEER_COPY_COUNT : 1);
+        double lifetimeSeconds = traffic.lifecycle().blockLifetimeSeconds();
+        if (lifetimeSeconds > 0) {
+            keptSeconds = Math.min(keptSeconds, 2 * lifetimeSeconds + RECLAMATION_SECONDS);
+        }
         double blockBytes = traffic.blockSizes().getMeanBytes() * (keptSeconds + Math.min(seconds, LOG_SECONDS));
         return (long) (traffic.commitsPerSecond() * (blockBytes + METADATA_BYTES * seconds));
     }

@@ -2,6 +2,7 @@ package io.varve.bench.run;
 
 import io.varve.bench.report.Report;
 import io.varve.engine.format.IndexManifest;
+import io.varve.engine.format.SectionLayout;
 import io.varve.engine.format.StoredRun;
 import io.varve.engine.format.StoredSection;
 import io.varve.engine.identity.ClusterIdentity;
@@ -30,9 +31,8 @@ public final class IndexStatistics {
                 .flatMap(manifest -> manifest.getRunsList().stream())
                 .flatMap(run -> run.getSectionsList().stream())
                 .toList();
-        long footerBytes = sections.stream()
-                .mapToLong(section -> section.getLayout().getFooterSize())
-                .sum();
+        long footerBytes =
+                sections.stream().mapToLong(IndexStatistics::measureFooterBytes).sum();
         long pageBytes = sections.stream()
                 .mapToLong(section -> section.getLayout().getPagesSize())
                 .sum();
@@ -60,8 +60,14 @@ public final class IndexStatistics {
                 .flatMap(manifest -> manifest.getRunsList().stream())
                 .filter(run -> run.getFamily() == IDEMPOTENCY_KEYS_FAMILY)
                 .flatMap(run -> run.getSectionsList().stream())
-                .mapToLong(section -> section.getLayout().getFooterSize())
+                .mapToLong(IndexStatistics::measureFooterBytes)
                 .sum();
+    }
+
+    /** Includes the parts of a filter that follow the footer. */
+    private static long measureFooterBytes(StoredSection section) {
+        SectionLayout layout = section.getLayout();
+        return layout.getFooterSize() + (long) layout.getFilterPartSize() * layout.getFilterPartChecksumsCount();
     }
 
     private static long findMaxRunCount(IndexManifest manifest) {

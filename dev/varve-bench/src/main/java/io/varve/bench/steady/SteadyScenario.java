@@ -13,6 +13,7 @@ import io.varve.bench.verify.BlockSource;
 import io.varve.bench.verify.Verification;
 import io.varve.client.Policy;
 import io.varve.client.VarveClient;
+import io.varve.simulator.Counters;
 import io.varve.simulator.SimulatorControl;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SteadyScenario implements Scenario {
     private static final int PERIOD_COUNT = 6;
 
-    /** The reference writes stay in the store, so more of them would hide whether its size is flat. */
+    /** The reference writes stay in the simulator, so more of them would fill its memory in a long run. */
     private static final int MAX_REFERENCE_RATE = 500;
 
     /** An estimate of the log records and index entries of a commit without a block. */
@@ -41,7 +42,7 @@ public final class SteadyScenario implements Scenario {
     private final Report history = new Report();
 
     /** At the start of each period, and at the end of the last. */
-    private final List<Long> storedBytes = new ArrayList<>();
+    private final List<Counters> counters = new ArrayList<>();
 
     /** Versions are retained for as long as blocks stay in their tables. */
     public SteadyScenario(LoadSpec spec, double filterToCacheRatio, PrintWriter progress) {
@@ -77,16 +78,16 @@ public final class SteadyScenario implements Scenario {
     @Override
     public void runBesideLoad(Deployment deployment, RunClock clock) {
         SimulatorControl simulator = deployment.findLocalCluster().orElseThrow().getSimulatorControl();
-        CompletableFuture<List<Long>> samples = LoadRun.runInThread(() -> IntStream.rangeClosed(0, PERIOD_COUNT)
+        CompletableFuture<List<Counters>> samples = LoadRun.runInThread(() -> IntStream.rangeClosed(0, PERIOD_COUNT)
                 .mapToObj(index -> {
                     clock.waitUntil(getPeriod(index).startMicros());
-                    return simulator.getCounters().storedBytes();
+                    return simulator.getCounters();
                 })
                 .toList());
         if (truncator != null) {
             truncator.truncateTables(deployment.getClient(), clock);
         }
-        storedBytes.addAll(samples.join());
+        counters.addAll(samples.join());
     }
 
     @Override
@@ -103,7 +104,7 @@ public final class SteadyScenario implements Scenario {
                 .mapToObj(index -> new LoadSummary(spec, getPeriod(index), logs)
                         .toReport()
                         .selectFields("commits_per_second", "commit_p50_ms", "commit_p99_ms", "read_p99_ms")
-                        .put("store_mib", storedBytes.get(index + 1) / 0x1p20))
+                        .putAll(StoreSummary.describeSizes(counters.get(index + 1))))
                 .toList();
         Report first = periods.get(0);
         Report last = periods.get(PERIOD_COUNT - 1);
@@ -115,7 +116,10 @@ public final class SteadyScenario implements Scenario {
                 .put("last_to_first_p99_ratio", last.getNumber("commit_p99_ms") / first.getNumber("commit_p99_ms"))
                 .put(
                         "store_growth_per_payload_byte",
-                        (storedBytes.get(PERIOD_COUNT) - storedBytes.get(0)) / payloadBytes);
+                        (StoreSummary.sumClusterBytes(counters.get(PERIOD_COUNT))
+                                        - StoreSummary.sumClusterBytes(counters.get(0)))
+                                / payloadBytes)
+                .put("store_requests", StoreSummary.describeRequests(counters.get(PERIOD_COUNT)));
     }
 
     private Window getPeriod(int index) {
