@@ -1,31 +1,36 @@
 package io.varve.engine.shard;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * What a node's link carries, and the other nodes that could upload blocks for it.
+ * The block bytes that a node carries, and the other nodes that could upload blocks for it.
  *
- * @param linkBudget the inline bytes a second that the node should accept
+ * @param inlineBudget the inline bytes a second that the node should accept
  * @param spareAddresses the nodes that lead no shard
  * @param leaderAddresses the other nodes, from the least loaded
  */
-public record UploadCapacity(long linkBudget, List<String> spareAddresses, List<String> leaderAddresses) {
+public record UploadCapacity(long inlineBudget, List<String> spareAddresses, List<String> leaderAddresses) {
     public static final UploadCapacity UNLIMITED = new UploadCapacity(Long.MAX_VALUE, List.of(), List.of());
 
-    /** An uploaded block crosses a link about half as often as an inline one. */
-    private static final int BUDGETS_PER_UPLOADER = 2;
+    /** Bounds the connections of a client, and the size of each response. */
+    private static final int MAX_UPLOADER_COUNT = 32;
 
-    /** Returns as few nodes as carry {@code bytesPerSecond}, so that their batches are large. Databases start at different spares. */
+    /**
+     * Returns one node for each budget in {@code bytesPerSecond}, and one more. An uploaded block crosses a link half as often as an
+     * inline one, so they have room for twice the rate that was decided. A database keeps its spares while other nodes come and go.
+     */
     List<String> selectUploaders(String database, long bytesPerSecond) {
-        int spareCount = spareAddresses.size();
+        int count = (int) Math.min(MAX_UPLOADER_COUNT, 1 + bytesPerSecond / Math.max(1, inlineBudget));
+        Comparator<String> rendezvousOrder = Comparator.comparingLong(
+                address -> Hashing.xxh3_64().hashLongLongToLong(database.hashCode(), address.hashCode()));
         return Stream.concat(
-                        IntStream.range(0, spareCount)
-                                .mapToObj(offset -> spareAddresses.get(
-                                        Math.floorMod((long) database.hashCode() + offset, spareCount))),
+                        spareAddresses.stream().collect(Comparators.least(count, rendezvousOrder)).stream(),
                         leaderAddresses.stream())
-                .limit(1 + bytesPerSecond / Math.max(1, linkBudget) / BUDGETS_PER_UPLOADER)
+                .limit(count)
                 .toList();
     }
 }

@@ -68,7 +68,7 @@ final class UploadPolicy {
         return isRequired;
     }
 
-    /** Returns the other nodes that should upload the blocks of {@code database}, if those exceed this node's link. */
+    /** Returns the other nodes that should upload the blocks of {@code database}, if those exceed this node's budget. */
     List<String> getUploaders(String database) {
         return uploadersByDatabase.getOrDefault(database, List.of());
     }
@@ -108,13 +108,13 @@ final class UploadPolicy {
         }
     }
 
-    /** Moving shards cannot relieve a link that one database fills. */
+    /** Moving shards cannot relieve a node that one database fills. */
     private void assignUploaders(double windowSeconds) {
         UploadCapacity current = capacity.get();
         uploadersByDatabase.clear();
         windowBytesByDatabase.forEach((database, byteCount) -> {
             long bytesPerSecond = (long) (byteCount / windowSeconds);
-            if (bytesPerSecond > current.linkBudget()) {
+            if (bytesPerSecond > current.inlineBudget()) {
                 uploadersByDatabase.put(database, current.selectUploaders(database, bytesPerSecond));
             }
         });

@@ -35,6 +35,7 @@ final class Capacities {
     private static final double MIN_PLAUSIBLE_SHARE = 2.0 / 3;
 
     private final long measuredRate;
+    private final long linkBudget;
     private final double linkCapacity;
 
     /** {@code leaderIds} are the nodes that lead a shard now. */
@@ -52,12 +53,19 @@ final class Capacities {
         long linkRate = measuredRate > 0
                 ? measuredRate
                 : Math.max(MIN_ASSUMED_BYTES_PER_SECOND, (long) (ASSUMED_RATE_FACTOR * (double) sustainedRate));
+        linkBudget = (long) computeLinkBudget(linkRate);
         linkCapacity = computeLinkBudget(linkRate) / bytesPerLoadUnit;
     }
 
-    /** Returns the budget of the rate that the nodes have measured, or {@link Long#MAX_VALUE} if it is only assumed. */
-    long getMeasuredLinkBudget() {
-        return measuredRate > 0 ? (long) computeLinkBudget(measuredRate) : Long.MAX_VALUE;
+    boolean isLinkMeasured() {
+        return measuredRate > 0;
+    }
+
+    /** Returns the block bytes a second that {@code member} should accept. {@code ownLinkBudget} is its measurement, or {@link Long#MAX_VALUE}. */
+    long getInlineBudget(Member member, long ownLinkBudget) {
+        return Math.min(
+                ownLinkBudget == Long.MAX_VALUE ? linkBudget : ownLinkBudget,
+                (long) getTargetLoad(member) * ShardRoute.BYTES_PER_LOAD_UNIT);
     }
 
     /** Returns the request bytes a second that a leader should accept on a link of {@code linkBytesPerSecond}. */
@@ -66,9 +74,13 @@ final class Capacities {
     }
 
     double getCapacity(Member member) {
+        return Math.max(1, Math.min(getTargetLoad(member), linkCapacity));
+    }
+
+    private static int getTargetLoad(Member member) {
         // A member that is known only from its record has not announced a target yet.
         int targetLoad = member.getCapacity().getTargetLoad();
-        return Math.max(1, Math.min(targetLoad > 0 ? targetLoad : PlacementOptions.MAX_DEFAULT_LOAD, linkCapacity));
+        return targetLoad > 0 ? targetLoad : PlacementOptions.MAX_DEFAULT_LOAD;
     }
 
     private static long findMedian(LongStream values) {

@@ -133,15 +133,20 @@ final class Placement {
                 .toList();
     }
 
-    /** Returns the nodes that can upload blocks for the node {@code leaderId}, which has measured {@code ownBudget}. A successor starts with the measurements of the others. */
+    /**
+     * Returns the nodes that can upload blocks for the node {@code leaderId}, which has measured {@code ownBudget}. A successor starts with
+     * the measurements of the others. Spares also upload before any link is measured, because a saturated leader recovers only slowly.
+     */
     UploadCapacity describeUploadCapacity(String leaderId, long ownBudget) {
-        long linkBudget = ownBudget == Long.MAX_VALUE ? capacities.getMeasuredLinkBudget() : ownBudget;
-        return linkBudget == Long.MAX_VALUE
-                ? UploadCapacity.UNLIMITED
-                : new UploadCapacity(
-                        linkBudget,
-                        listUploaders(leaderSet.getSpares(), leaderId),
-                        listUploaders(leaderSet.getMembers(), leaderId));
+        Member leader = activeMembersById.get(leaderId);
+        boolean isMeasured = ownBudget != Long.MAX_VALUE || capacities.isLinkMeasured();
+        if (leader == null || (!isMeasured && leaderSet.getSpares().isEmpty())) {
+            return UploadCapacity.UNLIMITED;
+        }
+        return new UploadCapacity(
+                capacities.getInlineBudget(leader, ownBudget),
+                listUploaders(leaderSet.getSpares(), leaderId),
+                listUploaders(leaderSet.getMembers(), leaderId));
     }
 
     private List<String> listUploaders(List<Member> candidates, String leaderId) {
