@@ -57,14 +57,14 @@ final class Capacities {
         linkCapacity = computeLinkBudget(linkRate) / bytesPerLoadUnit;
     }
 
-    boolean isLinkMeasured() {
-        return measuredRate > 0;
+    long getMeasuredLinkBudget() {
+        return measuredRate > 0 ? linkBudget : Long.MAX_VALUE;
     }
 
-    /** Returns the block bytes a second that {@code member} should accept. {@code ownLinkBudget} is its measurement, or {@link Long#MAX_VALUE}. */
-    long getInlineBudget(Member member, long ownLinkBudget) {
+    /** Returns the block bytes a second that {@code member} should accept. {@code measuredBudget} is {@link Long#MAX_VALUE} if its link is only assumed. */
+    long getInlineBudget(Member member, long measuredBudget) {
         return Math.min(
-                ownLinkBudget == Long.MAX_VALUE ? linkBudget : ownLinkBudget,
+                measuredBudget == Long.MAX_VALUE ? linkBudget : measuredBudget,
                 (long) getTargetLoad(member) * ShardRoute.BYTES_PER_LOAD_UNIT);
     }
 

@@ -68,6 +68,7 @@ public final class Coordinator {
     private final Backoff exclusion;
     private final ShardControllers controllers;
     private final AtomicReference<UploadCapacity> uploadCapacity;
+    private final LinkBudgetMemory linkBudgetMemory = new LinkBudgetMemory();
     private final ShardAnnouncer announcer;
     private final HandoverSender handoverSender;
     private final UnreadableKeyMonitor keyMonitor;
@@ -210,7 +211,7 @@ public final class Coordinator {
         reporter.takeSample(
                 controllers.getWriteStallNanos(), placement.isIdle(), ledShards, controllers.isTakingOverFromPeer());
         announcer.announceLoads(ledShards, placement, reporter.isUnderPressure());
-        uploadCapacity.set(placement.describeUploadCapacity(view.getSelf().getId(), reporter.getLinkBudget()));
+        updateUploadCapacity();
         linkGate.setLimit(reporter.getActiveByteLimit());
         controllers.checkRoots();
         if (phase != Phase.STOPPED) {
@@ -222,6 +223,15 @@ public final class Coordinator {
             planCluster();
             evacuator.checkFault(keyMonitor.getFault(), ledShards, placement);
         }
+    }
+
+    /** A node that has not measured its own link starts with the measurements of the others. */
+    private void updateUploadCapacity() {
+        long clusterBudget = linkBudgetMemory.updateBudget(
+                placement.getLiveMembers(), placement.getMeasuredLinkBudget(), loop.getUptimeMillis());
+        long ownBudget = reporter.getLinkBudget();
+        uploadCapacity.set(placement.describeUploadCapacity(
+                view.getSelf().getId(), ownBudget == Long.MAX_VALUE ? clusterBudget : ownBudget));
     }
 
     private void scheduleUpdate() {

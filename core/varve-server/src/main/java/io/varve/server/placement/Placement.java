@@ -133,18 +133,27 @@ final class Placement {
                 .toList();
     }
 
+    List<Member> getLiveMembers() {
+        return members;
+    }
+
+    /** Returns the budget of the link rate that the nodes have measured, or {@link Long#MAX_VALUE} if it is only assumed. */
+    long getMeasuredLinkBudget() {
+        return capacities.getMeasuredLinkBudget();
+    }
+
     /**
-     * Returns the nodes that can upload blocks for the node {@code leaderId}, which has measured {@code ownBudget}. A successor starts with
-     * the measurements of the others. Spares also upload before any link is measured, because a saturated leader recovers only slowly.
+     * Returns the nodes that can upload blocks for the node {@code leaderId}. Spares do so even without a {@code measuredBudget},
+     * which is then {@link Long#MAX_VALUE}, because a saturated leader recovers only slowly.
      */
-    UploadCapacity describeUploadCapacity(String leaderId, long ownBudget) {
+    UploadCapacity describeUploadCapacity(String leaderId, long measuredBudget) {
         Member leader = activeMembersById.get(leaderId);
-        boolean isMeasured = ownBudget != Long.MAX_VALUE || capacities.isLinkMeasured();
-        if (leader == null || (!isMeasured && leaderSet.getSpares().isEmpty())) {
+        if (leader == null
+                || (measuredBudget == Long.MAX_VALUE && leaderSet.getSpares().isEmpty())) {
             return UploadCapacity.UNLIMITED;
         }
         return new UploadCapacity(
-                capacities.getInlineBudget(leader, ownBudget),
+                capacities.getInlineBudget(leader, measuredBudget),
                 listUploaders(leaderSet.getSpares(), leaderId),
                 listUploaders(leaderSet.getMembers(), leaderId));
     }
