@@ -13,13 +13,13 @@ A client also sent every commit above 1 MiB to its first endpoint, so equal conn
 | Blocks are uploaded if | Before |
 |---|---|
 | They exceed `--inline-commit-bytes`, or are staged | The same |
-| Their database exceeds the link budget that the node has measured | A fixed 50 MiB/s and 80% of the node's large blocks |
+| Their database exceeds the node's budget: its link's as measured, or as assumed if the cluster has spares, and at most its target load | A fixed 50 MiB/s and 80% of the node's large blocks |
 | Their database would delay the small commits of others | The same |
 | The link is saturated, and has a queue | The same |
 
 The fixed rate guessed at the link. On a fast one it [cost 13 ms of the median and half as much again in requests](shared-uploads.md#measurement), and saved only bytes. Such a database is now inline again.
 
-**The leader names uploaders.** Every 500 ms it compares each database's block bytes, uploaded ones included, with the budget. Above it, each response to that database's commits lists other nodes: spares first, and as few as keep each link half full.
+**The leader names uploaders.** Every 500 ms it compares each database's block bytes, uploaded ones included, with the budget. Above it, each response to that database's commits lists other nodes: spares first, one for each budget and one more.
 A client sends its blocks to them in turn. Any node that has seen such a response uploads the blocks that it receives, in batches of 8 ms, and forwards descriptors. That includes the node of an HTTP caller which ignores the list.
 
 This adds no control loop. The budget is placement's measurement, and a list expires 10 s after its last response, so a rate near the budget does not alternate between the paths.
@@ -51,6 +51,19 @@ With the planner that sees links, `BusyDatabaseTest` missed its p99 of 400 ms, 1
 The last row is the commit "Name eight uploaders while a leader's link is saturated". It breaks the second loop, but then no uploader ever measures its link. The only measurement dies with
 the leader, and the successor saturates its own link when the hints expire. So that commit needs a successor that inherits the measurement. Until then, the second loop remains: the two failing seeds had a p99 of 4 and 5 s.
 
+### Uploaders before a measurement
+
+On [real machines](full-load.md), the leader of a database with 2,000 commits/s carried 1,650 of them inline. It ran short of CPU time before its link was measured, so it named no uploader, and the cluster collapsed.
+Waiting for a saturation is thus too late. The budget now also exists without a measurement, as the capacity that placement assumes: 27 MB/s at first, and at most the target load. It applies only if the cluster has spares,
+so a few large nodes keep a busy database inline. The price is one more store write of latency for the six busiest of Hibrook's databases, until the assumed rate has grown.
+
+| Change | `BusyDatabaseTest`, by seed |
+|---|---|
+| Twice as many uploaders, so that the count doubles in each window while they are saturated | 4 of 6 pass. One settles late (p99 730 ms), and one successor saturates its link (3.9 s) |
+| That, and nodes keep a measurement whose node has left | 4 of 5 pass, including that successor. The late one is unchanged |
+
+Spares are chosen by rendezvous hashing. Consecutive offsets had given `bench-0` and `bench-1` nearly the same ones.
+
 ## The size limit stays at 1 MiB
 
 The design estimated that an upload pays from 640 KiB, and proposed a limit of 512 KiB. These are single runs of `fleet --precompressed` with one node, 30 MB/s and a window of 8 s, on three shared cores.
@@ -69,5 +82,5 @@ A higher one would remove that step, but by the `s3` profile a segment of 4 MB t
 
 - A leader knows its budget only after its link was saturated once. In `BusyDatabaseTest`, with links of 10 MB/s, commits took up to 3.6 s during the first 8 s. None failed.
   At first a successor had to measure its own link too, which cost as much again. It now starts with the measurements of the other nodes.
-- Two such databases can choose the same spare.
+- Two such databases can choose the same spare by chance.
 - A commit that adds and removes more than two blocks shares no upload, because it may need several decisions.
