@@ -59,14 +59,15 @@ def orders(cluster: LocalCluster) -> Iterator[varve.Database]:
 
 @pytest.fixture
 def page_row_counts(monkeypatch: pytest.MonkeyPatch) -> list[int]:
-    """Has the number of rows in each block that a node was asked for."""
+    """Has an entry for each block that a node was asked for. The first block of a page has the page's rows."""
     counts = []
     send_read = Router.send_read
 
     async def record_read(router: Router, request: Request) -> Response:
         response = await send_read(router, request)
-        if request.read_rows.block_id:
+        if request.read_rows.block_id or request.read_rows.packed_blocks:
             counts.append(response.row_page.total_row_count)
+            counts.extend(0 for _ in request.read_rows.packed_blocks[1:])
         return response
 
     monkeypatch.setattr(Router, "send_read", record_read)

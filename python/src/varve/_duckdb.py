@@ -19,7 +19,7 @@ from varve._threads import start_thread
 from varve._types import map_leaf_types
 
 # These two are those of io.varve.table.DuckDbPlan, which explains them.
-STUB_LIMIT = 1 << 61
+_STUB_LIMIT = 1 << 61
 _PLAN_DISABLED_OPTIMIZERS = (
     "statistics_propagation,in_clause,late_materialization,join_filter_pushdown,build_side_probe_side,column_lifetime"
     # DuckDB 1.5 cannot serialize the plan of a common table expression from which it has removed columns.
@@ -116,7 +116,7 @@ def plan_scans(
     for name, stub_name in stub_names.items():
         view, stub = quote_name(name), quote_name(stub_name)
         setup.append(f"CREATE TEMP TABLE {stub} AS SELECT true AS {stub}, * FROM {view} LIMIT 0")
-        setup.append(f"CREATE TEMP VIEW {view} AS SELECT * EXCLUDE ({stub}) FROM {stub} LIMIT {STUB_LIMIT}")
+        setup.append(f"CREATE TEMP VIEW {view} AS SELECT * EXCLUDE ({stub}) FROM {stub} LIMIT {_STUB_LIMIT}")
         cleanup.append(f"DROP VIEW temp.main.{view}; DROP TABLE temp.main.{stub}")
     connection.execute(";".join(setup))
     if parameters:

@@ -10,7 +10,9 @@ import pyarrow.compute as pc
 import pyarrow.dataset
 from duckdb.sqltypes import DuckDBPyType
 
-from varve._duckdb import STUB_LIMIT, DuckDb, get_input_type, parse_query, plan_scans
+from varve._duckdb import DuckDb, get_input_type, parse_query, plan_scans, quote_name
+from varve._iterators import ResultIterator
+from varve._packed import add_codes, get_compact_type, is_text_type
 from varve._parameters import check_parameter, convert_parameter
 from varve._runner import complete_coroutine
 from varve._scan import TableReader
@@ -40,26 +42,47 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
         self._reader = reader
         self._errors = errors
         fields = complete_coroutine(reader.get_schema())
-        self._schema = pa.schema([_PLACEHOLDER, *(field.with_type(get_input_type(field.type)) for field in fields)])
+        self._schema = pa.schema([_PLACEHOLDER, *(field.with_type(_get_scan_type(field.type)) for field in fields)])
 
     @property
     def schema(self) -> pa.Schema:
         return self._schema
 
     def scanner(self, columns: list[str] | None = None, filter: object = None) -> _Scanner:
-        # Only the optional filter of an ORDER BY with a LIMIT passes the view's LIMIT, and the sort repeats it.
+        if filter is not None:
+            raise RuntimeError(f"DuckDB expects the scan to apply the filter {filter}, which its view should prevent")
         schema = pa.schema(map(self._schema.field, columns or self._schema.names))
-        return _Scanner(pa.RecordBatchReader.from_batches(schema, self._scan_batches(schema.names)))
+        return _Scanner(pa.RecordBatchReader.from_batches(schema, self._scan_batches(schema)))
 
-    def _scan_batches(self, columns: list[str]) -> Iterator[pa.RecordBatch]:
+    def _scan_batches(self, schema: pa.Schema) -> Iterator[pa.RecordBatch]:
+        names = [name for name in schema.names if name != _PLACEHOLDER.name]
         try:
-            for batch in self._reader.open_blocking_reader([name for name in columns if name != _PLACEHOLDER.name]):
-                batch = cast_columns(batch, get_input_type)
-                yield batch.append_column(_PLACEHOLDER, pa.nulls(len(batch), _PLACEHOLDER.type)).select(columns)
+            for batch in ResultIterator(self._reader.scan_columns(names, is_compact=True)):
+                # Only a batch that was not packed needs this.
+                for index, source_type in enumerate(batch.schema.types):
+                    if is_text_type(source_type):
+                        batch = batch.set_column(index, names[index], add_codes(batch[index]))
+                batch = cast_columns(batch, _get_scan_type)
+                yield batch.append_column(_PLACEHOLDER, pa.nulls(len(batch), _PLACEHOLDER.type)).select(schema.names)
         except Exception as error:
             # DuckDB keeps only its text.
             self._errors.append(error)
             raise
+
+
+def _get_scan_type(source: pa.DataType) -> pa.DataType:
+    return source if pa.types.is_dictionary(source) else get_compact_type(get_input_type(source))
+
+
+def _create_view(connection: duckdb.DuckDBPyConnection, name: str, dataset: _TableDataset) -> None:
+    """Keeps the query's predicates out of the scan, because Arrow compares NaN differently.
+
+    DuckDB passes on no predicate of two columns, and each column of the view also depends on the placeholder, which is
+    null. A LIMIT would serve too, but would confine the query to one thread.
+    """
+    columns = map(quote_name, dataset.schema.names[1:])
+    values = (f"CASE WHEN {_PLACEHOLDER.name} IS NULL THEN {column} END AS {column}" for column in columns)
+    connection.from_arrow(dataset).select(", ".join(values)).create_view(name, replace=False)
 
 
 class Query:
@@ -94,9 +117,7 @@ class Query:
         nodes = parse_query(connection, self._text)
         readers = {name: self._tables[name] for name in _select_tables(nodes, list(self._tables))}
         for name, reader in readers.items():
-            # Arrow compares NaN differently, so the LIMIT keeps the query's predicates out of the scan.
-            dataset = connection.from_arrow(_TableDataset(reader, errors)).limit(STUB_LIMIT)
-            dataset.select(f"* EXCLUDE ({_PLACEHOLDER.name})").create_view(name, replace=False)
+            _create_view(connection, name, _TableDataset(reader, errors))
         if readers:
             plan_scans(connection, self._text, self._parameters, readers)
         try:

@@ -87,13 +87,18 @@ class Table:
         """Deletes the rows for which the SQL predicate `where` is true. It takes the options of `append`."""
         return await self._rewrite_rows(None, None, _check_predicate(where), options)
 
-    async def read_changes(self, from_version: int, to_version: int | None = None) -> Rows:
+    async def read_changes(
+        self, from_version: int, to_version: int | None = None, *, delete_columns: Sequence[str] | None = None
+    ) -> Rows:
         """Returns the rows that the versions after `from_version` inserted or deleted, by default up to the latest.
 
         The columns `_change` and `_version` come first. The result's `version` is the next call's `from_version`. It
         raises `InvalidRequestError` if one of the versions restored the database, or truncated or dropped the table.
+        With `delete_columns`, such as a key, the other columns of deleted rows are null and are not fetched.
         """
-        return await read_changed_rows(self._runner, self._database, self.name, from_version, to_version)
+        return await read_changed_rows(
+            self._runner, self._database, self.name, from_version, to_version, delete_columns
+        )
 
     async def add_column(self, name: str, sql_type: str, **options: Unpack[WriteOptions]) -> CommitResult:
         """Adds a last column, which is null in existing rows. No change of the schema rewrites a block."""

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Bytes;
 import io.varve.protocol.BufferPool;
 import io.varve.protocol.runtime.WorkMeter;
@@ -97,10 +98,12 @@ final class ArrayValidator {
     private static void checkOffsets(ArrowArray array) {
         int[] offsets = array.copyOffsets();
         int previous = 0;
+        int signBits = 0;
         for (int offset : offsets) {
-            checkArgument(offset >= previous, "decreasing offsets");
+            signBits |= offset | (offset - previous);
             previous = offset;
         }
+        checkArgument(signBits >= 0, "decreasing offsets");
         int limit = array.isVariableWidth()
                 ? array.getValues().limit()
                 : array.children().get(0).length();
@@ -145,7 +148,7 @@ final class ArrayValidator {
             Optional.ofNullable(createCheck(array.children().get(index), type.getChildType(index)))
                     .ifPresent(childChecks::add);
         }
-        IntPredicate isValid = createPredicate(array, type);
+        IntPredicate isValid = hasOnlyUsualValues(array, type) ? null : createPredicate(array, type);
         if (isValid == null && childChecks.isEmpty()) {
             return null;
         }
@@ -162,6 +165,34 @@ final class ArrayValidator {
             WorkMeter.recordWork(end - start);
             ArrowArray.forEachRun(array::isNull, start, end, runCheck);
         };
+    }
+
+    /** Proves in one pass without branches that all times or decimals are far from their limits, which spares the test of each. */
+    private static boolean hasOnlyUsualValues(ArrowArray array, ColumnType type) {
+        ByteBuffer values = array.buffers().isEmpty() ? ByteBuffer.allocate(0) : array.getValues();
+        int length = array.length();
+        long magnitudeBits = 0;
+        if (array.getType() instanceof ArrowType.Timestamp) {
+            WorkMeter.recordWork(length);
+            for (int index = 0; index < length; index++) {
+                long value = values.getLong(8 * index);
+                magnitudeBits |= value ^ (value >> 63);
+            }
+            return magnitudeBits < Long.MAX_VALUE / 2 / Math.max(1, ArrowTypes.getUnitNanos(array.getType()) / 1000);
+        }
+        if (array.getType() instanceof ArrowType.Decimal decimal
+                && decimal.getBitWidth() == 128
+                && type.getKind() == Kind.DECIMAL) {
+            WorkMeter.recordWork(length);
+            long highBits = 0;
+            for (int index = 0; index < length; index++) {
+                long value = values.getLong(16 * index);
+                magnitudeBits |= value ^ (value >> 63);
+                highBits |= values.getLong(16 * index + 8) ^ (value >> 63);
+            }
+            return highBits == 0 && magnitudeBits < LongMath.pow(10, Math.min(18, decimal.getPrecision())) - 1;
+        }
+        return false;
     }
 
     /** Returns null if every value of the layout is valid. */

@@ -6,7 +6,6 @@ import io.varve.client.InvalidRequestException;
 import io.varve.client.RejectedException;
 import io.varve.client.Snapshot;
 import io.varve.protocol.v1.StoredRange;
-import io.varve.table.ColumnFetch.FetchedContent;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,15 +22,16 @@ record BlockFetch(Snapshot snapshot, String table, BlockInfo block, LongAdder fe
 
     CompletableFuture<FetchedContent> fetchBlock() {
         fetchedBytes.add(block.getStoredSize());
-        return snapshot.fetchBlockAsync(table, block).thenApply(stored -> content -> {
-            try {
-                stored.decompressInto(content);
-                return block.getUncompressedSize();
-            } catch (RejectedException e) {
-                // The node has verified the stored bytes, so the block was already invalid when it was committed.
-                throw new IllegalArgumentException(e.getMessage(), e);
-            }
-        });
+        return snapshot.fetchBlockAsync(table, block)
+                .thenApply(stored -> FetchedContent.ofWholeBlock(block.getUncompressedSize(), content -> {
+                    try {
+                        stored.decompressInto(content);
+                    } catch (RejectedException e) {
+                        // The node has verified the stored bytes, so the block was already invalid when it was
+                        // committed.
+                        throw new IllegalArgumentException(e.getMessage(), e);
+                    }
+                }));
     }
 
     /** Reads the whole block if a range does not match its checksum, because only that tells whether the object is corrupt. */

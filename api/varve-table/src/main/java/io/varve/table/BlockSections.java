@@ -48,6 +48,30 @@ final class BlockSections {
                 offsets.equals(block.getColumnOffsets()), "the sections of its frame do not start at its columns");
     }
 
+    /**
+     * Returns the layouts of the bitmap and the values of a flat {@code array}, if its buffers are where those would put them in a section
+     * that starts at {@code contentOffset}. Otherwise it returns none.
+     */
+    static List<BufferLayout> describeFlatColumn(ArrowArray array, int contentOffset) {
+        if (!array.children().isEmpty() || array.buffers().size() < 2) {
+            return List.of();
+        }
+        int offset = contentOffset;
+        for (ByteBuffer buffer : array.buffers()) {
+            if (buffer.arrayOffset() != offset) {
+                return List.of();
+            }
+            offset += padSize(buffer.limit());
+        }
+        List<BufferLayout> layouts = new ArrayList<>();
+        addLayouts(array, layouts);
+        boolean hasSpareOffsets = array.isVariableWidth()
+                && padSize(array.buffers().get(1).limit()) != padSize(Integer.BYTES * (array.length() + 1));
+        return layouts.size() == 2 && layouts.get(1).width() != BufferLayout.OPAQUE && !hasSpareOffsets
+                ? layouts
+                : List.of();
+    }
+
     private static List<List<BufferLayout>> describeSections(ArrowBlock block, int contentSize) {
         List<Integer> offsets = block.getColumnOffsets();
         List<List<BufferLayout>> sections = new ArrayList<>();

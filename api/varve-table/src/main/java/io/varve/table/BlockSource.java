@@ -1,22 +1,23 @@
 package io.varve.table;
 
 import io.varve.client.BlockInfo;
-import io.varve.protocol.BufferPool;
-import io.varve.protocol.runtime.WorkMeter;
-import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The content of one block, which stays compressed except just before and during a read. Thread-safe. */
 final class BlockSource {
     private final BlockInfo info;
-    private final CompletableFuture<ColumnFetch.FetchedContent> stored;
-    private final AtomicReference<@Nullable CompletableFuture<ByteBuffer>> prefetched = new AtomicReference<>();
+    private final CompletableFuture<FetchedContent> stored;
+    private final AtomicReference<@Nullable CompletableFuture<Optional<DecodedBlock>>> prefetched =
+            new AtomicReference<>();
 
-    BlockSource(BlockInfo info, CompletableFuture<ColumnFetch.FetchedContent> stored) {
+    BlockSource(BlockInfo info, CompletableFuture<FetchedContent> stored) {
         this.info = info;
         this.stored = stored;
     }
@@ -25,37 +26,28 @@ final class BlockSource {
         return info;
     }
 
-    /** Prepares the next {@link #acquireContent} on another thread. */
-    void decompressAhead() {
+    /** Prepares the next {@link #openContent} on another thread, for a read without the rows that {@code findOmittedRows} returns. */
+    void decodeAhead(Function<FetchedContent, BitSet> findOmittedRows) {
         prefetched.set(stored.thenApplyAsync(
-                fetched -> fetched.mayMatchFilter() ? decompressContent(fetched) : ByteBuffer.allocate(0),
+                fetched -> fetched.mayMatchFilter()
+                        ? Optional.of(new DecodedBlock(fetched).decodeColumns(findOmittedRows.apply(fetched)))
+                        : Optional.empty(),
                 ForkJoinPool.commonPool()));
     }
 
-    /** Waits for the stored bytes. {@link #acquireContent} reports a failure. */
-    void awaitFetch() {
-        stored.handle((content, error) -> true).join();
+    /** Waits for the stored bytes. The result is empty after a failure, which {@link #openContent} reports. */
+    Optional<FetchedContent> awaitFetch() {
+        return stored.handle((content, error) -> Optional.ofNullable(content)).join();
     }
 
-    /** Waits like {@link #awaitFetch}. */
-    boolean mayMatchFilter() {
-        return stored.handle((content, error) -> error != null || content.mayMatchFilter())
-                .join();
-    }
-
-    /** The caller releases the array of the result to the {@link BufferPool}. */
-    ByteBuffer acquireContent() {
-        CompletableFuture<ByteBuffer> content = prefetched.getAndSet(null);
+    /** The caller closes the result. */
+    DecodedBlock openContent() {
+        CompletableFuture<Optional<DecodedBlock>> content = prefetched.getAndSet(null);
         try {
-            return content == null ? decompressContent(stored.join()) : content.join();
+            return (content == null ? Optional.<DecodedBlock>empty() : content.join())
+                    .orElseGet(() -> new DecodedBlock(stored.join()));
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
-    }
-
-    private ByteBuffer decompressContent(ColumnFetch.FetchedContent fetched) {
-        WorkMeter.reserveTemporaryBytes(info.getUncompressedSize());
-        byte[] buffer = BufferPool.acquireBuffer(info.getUncompressedSize());
-        return ByteBuffer.wrap(buffer, 0, fetched.decompressInto(buffer));
     }
 }

@@ -75,12 +75,8 @@ record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
         }
     }
 
-    void checkRowCount(ArrowBlock block) {
-        checkArgument(
-                block.getRowCount() == rowCount,
-                "it has %s rows, and its metadata says %s",
-                block.getRowCount(),
-                rowCount);
+    void checkRowCount(int storedRowCount) {
+        checkArgument(storedRowCount == rowCount, "it has %s rows, and its metadata says %s", storedRowCount, rowCount);
     }
 
     /** Bounds that omit a value would make a query skip it. */

@@ -54,7 +54,8 @@ public final class ChangePlanner {
         ChangePlan.Builder plan = ChangePlan.newBuilder().setLastVersion(lastVersion);
         TableChanges changes;
         try {
-            changes = TableChanges.open(database, request.getTable(), fromVersion, lastVersion);
+            changes = TableChanges.open(database, request.getTable(), fromVersion, lastVersion)
+                    .withoutValues();
         } catch (NotFoundException e) {
             // A later version may create the table.
             if (e.getCode() == FailureCode.TABLE_NOT_FOUND && lastVersion < request.getToVersion()) {
@@ -74,7 +75,12 @@ public final class ChangePlanner {
             BlockInfo block = changed.rows().getInfo();
             boolean hasAllRows = changed.rows().getRowCount()
                     == BlockStatistics.ofBlock(request.getTable(), block).rowCount();
-            ChangedBlock entry = ChangedBlock.newBuilder()
+            ChangedBlock.Builder described = ChangedBlock.newBuilder();
+            block.getHeadRange().ifPresent(described::setHead);
+            ChangedBlock entry = described
+                    .setRowCount(changed.rows().getRowCount())
+                    .setStoredSize(block.getStoredSize())
+                    .setUncompressedSize(block.getUncompressedSize())
                     .setVersion(version)
                     .setIsDelete(changed.kind() == ChangedRows.Kind.DELETE)
                     .setBlockId(block.getId())

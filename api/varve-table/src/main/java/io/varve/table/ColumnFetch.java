@@ -1,22 +1,21 @@
 package io.varve.table;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import io.varve.protocol.BufferPool;
 import io.varve.protocol.SectionedFrame;
 import io.varve.protocol.SectionedFrame.Section;
-import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.StoredRange;
+import io.varve.table.FetchedContent.StoredSection;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.arrow.vector.types.pojo.Field;
 
 /**
@@ -27,30 +26,6 @@ final class ColumnFetch {
     private final BlockAccess access;
     private final SectionedFrame frame;
     private final List<Field> fields;
-
-    /** Fetched bytes that are still compressed. */
-    interface FetchedContent {
-        /** Returns the size of the content, in which the buffers of other columns may be left unwritten. */
-        int decompressInto(byte[] content);
-
-        /** Returns false if no row matches the filter. The content then has only the filter's columns. */
-        default boolean mayMatchFilter() {
-            return true;
-        }
-    }
-
-    private record FetchedSections(SectionedFrame frame, Map<Section, ByteString> sections, boolean mayMatchFilter)
-            implements FetchedContent {
-        @Override
-        public int decompressInto(byte[] content) {
-            frame.decodeHead(content);
-            sections.forEach((section, data) -> {
-                WorkMeter.recordWork(section.contentSize());
-                SectionedFrame.decodeSection(section, data, content);
-            });
-            return frame.getSections().get(frame.getSections().size() - 1).contentOffset();
-        }
-    }
 
     private ColumnFetch(BlockAccess access, ByteString head) {
         this.access = access;
@@ -67,62 +42,70 @@ final class ColumnFetch {
                 .thenCompose(fetch -> fetch.fetchColumns(storedNames, filter));
     }
 
+    /** Returns the columns of a whole sectioned {@code frame}. */
+    static FetchedContent splitFrame(BlockAccess access, ByteString frame) {
+        ColumnFetch fetch = new ColumnFetch(access, frame);
+        return FetchedContent.ofSections(
+                fetch.frame,
+                Maps.transformValues(
+                        fetch.selectSections(name -> true),
+                        section -> new StoredSection(
+                                section, frame.substring(section.offset(), section.offset() + section.size()))));
+    }
+
     private CompletableFuture<FetchedContent> fetchColumns(Set<String> storedNames, KeyMatcher filter) {
-        List<Section> sections = selectSections(storedNames::contains);
-        FetchedSections none = new FetchedSections(frame, Map.of(), true);
+        FetchedContent none = FetchedContent.ofSections(frame, Map.of());
         if (filter.isSelective()) {
             Set<String> filterNames = filter.listStoredNames().collect(Collectors.toSet());
-            List<Section> filterSections = selectSections(filterNames::contains);
-            List<Section> otherSections = selectSections(Sets.difference(storedNames, filterNames)::contains);
+            Map<String, Section> filterSections = selectSections(filterNames::contains);
+            Map<String, Section> otherSections = selectSections(Sets.difference(storedNames, filterNames)::contains);
             // The further request must be able to save more than the filter's columns cost.
             if (countBytes(otherSections) > countBytes(filterSections)) {
                 return fetchSections(none, filterSections)
-                        .thenCompose(probe -> access.runComputation(() -> hasMatchingRow(probe, filter))
-                                .thenCompose(hasMatch -> hasMatch
-                                        ? fetchSections(probe, otherSections)
-                                        : CompletableFuture.completedFuture(
-                                                new FetchedSections(frame, probe.sections(), false))))
-                        .thenApply(content -> content);
+                        .thenCompose(probe -> access.runComputation(() -> matchRows(probe, filter)))
+                        .thenCompose(probe -> fetchSections(probe, probe.mayMatchFilter() ? otherSections : Map.of()));
             }
         }
-        return fetchSections(none, sections).thenApply(content -> content);
+        return fetchSections(none, selectSections(storedNames::contains));
     }
 
     /** Returns {@code fetched} with {@code sections} added. */
-    private CompletableFuture<FetchedSections> fetchSections(FetchedSections fetched, List<Section> sections) {
+    private CompletableFuture<FetchedContent> fetchSections(FetchedContent fetched, Map<String, Section> sections) {
         if (sections.isEmpty()) {
             return CompletableFuture.completedFuture(fetched);
         }
-        return access.fetchRanges(Lists.transform(sections, Section::toRange)).thenApply(data -> {
-            Map<Section, ByteString> parts = new HashMap<>(fetched.sections());
-            int offset = 0;
-            for (Section section : sections) {
-                parts.put(section, data.substring(offset, offset + section.size()));
-                offset += section.size();
+        return access.fetchRanges(
+                        sections.values().stream().map(Section::toRange).toList())
+                .thenApply(data -> {
+                    Map<String, StoredSection> parts = new HashMap<>(fetched.sections());
+                    int offset = 0;
+                    for (Map.Entry<String, Section> entry : sections.entrySet()) {
+                        int end = offset + entry.getValue().size();
+                        parts.put(entry.getKey(), new StoredSection(entry.getValue(), data.substring(offset, end)));
+                        offset = end;
+                    }
+                    return FetchedContent.ofSections(frame, parts).withMatchingRows(fetched.matchingRows());
+                });
+    }
+
+    private static FetchedContent matchRows(FetchedContent probe, KeyMatcher filter) {
+        try (DecodedBlock block = new DecodedBlock(probe)) {
+            return probe.withMatchingRows(filter.matchRows(block));
+        }
+    }
+
+    /** The node has checked that the sections are those of {@link BlockSections}. The result is in their order. */
+    private Map<String, Section> selectSections(Predicate<String> isSelected) {
+        Map<String, Section> sections = new LinkedHashMap<>();
+        for (int index = 0; index < fields.size(); index++) {
+            if (isSelected.test(fields.get(index).getName())) {
+                sections.put(fields.get(index).getName(), frame.getSections().get(index + 1));
             }
-            return new FetchedSections(frame, parts, true);
-        });
+        }
+        return sections;
     }
 
-    private boolean hasMatchingRow(FetchedSections probe, KeyMatcher filter) {
-        int size = frame.getSections().get(frame.getSections().size() - 1).getContentEnd();
-        WorkMeter.reserveTemporaryBytes(size);
-        byte[] content = BufferPool.acquireBuffer(size);
-        boolean hasMatch = !filter.matchRows(ArrowBlock.parseContent(content, probe.decompressInto(content)))
-                .isEmpty();
-        BufferPool.releaseBuffer(content);
-        return hasMatch;
-    }
-
-    /** The node has checked that the sections are those of {@link BlockSections}. */
-    private List<Section> selectSections(Predicate<String> isSelected) {
-        return IntStream.range(0, fields.size())
-                .filter(index -> isSelected.test(fields.get(index).getName()))
-                .mapToObj(index -> frame.getSections().get(index + 1))
-                .toList();
-    }
-
-    private static long countBytes(List<Section> sections) {
-        return sections.stream().mapToLong(Section::size).sum();
+    private static long countBytes(Map<String, Section> sections) {
+        return sections.values().stream().mapToLong(Section::size).sum();
     }
 }

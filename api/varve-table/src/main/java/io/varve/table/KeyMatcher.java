@@ -32,15 +32,18 @@ sealed interface KeyMatcher {
 
     boolean mayMatch(BlockStatistics block);
 
+    /** Returns whether the bounds of {@code block} leave no key to exclude, so that {@link #matchRows} could omit only nulls. */
+    boolean coversBounds(BlockStatistics block);
+
     /** Returns the indexes of the stored rows that may match. {@code block} needs only the columns of {@link #listStoredNames}. */
-    BitSet matchRows(ArrowBlock block);
+    BitSet matchRows(DecodedBlock block);
 
     /** Returns whether the filter selects single keys, which a block often lacks although its bounds enclose them. */
     boolean isSelective();
 
     Stream<String> listStoredNames();
 
-    private static BitSet selectAllRows(ArrowBlock block) {
+    private static BitSet selectAllRows(DecodedBlock block) {
         BitSet rows = new BitSet();
         rows.set(0, block.getRowCount());
         return rows;
@@ -56,7 +59,14 @@ sealed interface KeyMatcher {
         }
 
         @Override
-        public BitSet matchRows(ArrowBlock block) {
+        public boolean coversBounds(BlockStatistics block) {
+            return isUnion
+                    ? terms.stream().anyMatch(term -> term.coversBounds(block))
+                    : terms.stream().allMatch(term -> term.coversBounds(block));
+        }
+
+        @Override
+        public BitSet matchRows(DecodedBlock block) {
             BitSet rows = isUnion ? new BitSet() : selectAllRows(block);
             for (KeyMatcher term : terms) {
                 if (isUnion) {
@@ -85,19 +95,27 @@ sealed interface KeyMatcher {
     record Ranges(String storedName, List<byte[]> lowerKeys, List<byte[]> upperKeys) implements KeyMatcher {
         @Override
         public boolean mayMatch(BlockStatistics block) {
-            WorkMeter.recordWork(0);
             List<byte[]> bounds = block.bounds().get(storedName);
-            if (bounds == null) {
-                return true;
-            }
-            int index = SortKeys.findFirstIndex(
-                    upperKeys.size(), range -> KEY_ORDER.compare(upperKeys.get(range), bounds.get(0)) >= 0);
-            return index < lowerKeys.size() && KEY_ORDER.compare(lowerKeys.get(index), bounds.get(1)) <= 0;
+            return bounds == null || hasRange(bounds.get(1), bounds.get(0));
         }
 
         @Override
-        public BitSet matchRows(ArrowBlock block) {
-            ArrowArray array = block.getColumns().get(storedName);
+        public boolean coversBounds(BlockStatistics block) {
+            List<byte[]> bounds = block.bounds().get(storedName);
+            return bounds != null && hasRange(bounds.get(0), bounds.get(1));
+        }
+
+        /** Returns whether a range starts at or before {@code maxLower}, and ends at or after {@code minUpper}. */
+        private boolean hasRange(byte[] maxLower, byte[] minUpper) {
+            WorkMeter.recordWork(0);
+            int index = SortKeys.findFirstIndex(
+                    upperKeys.size(), range -> KEY_ORDER.compare(upperKeys.get(range), minUpper) >= 0);
+            return index < lowerKeys.size() && KEY_ORDER.compare(lowerKeys.get(index), maxLower) <= 0;
+        }
+
+        @Override
+        public BitSet matchRows(DecodedBlock block) {
+            ArrowArray array = block.getArray(storedName);
             if (array == null) {
                 return selectAllRows(block);
             }

@@ -132,15 +132,14 @@ final class OrderedRows {
     }
 
     private List<EncodedBlock> copyRowsExcept(EncodedBlock block, BitSet rows) {
-        ArrowBlock parsed = ArrowBlock.parseContent(block.content, block.content.length);
+        DecodedBlock parsed = new DecodedBlock(ArrowBlock.parseContent(block.content, block.content.length));
         StoredSchema schema = StoredSchema.ofNewTable(new TableSchema(storedColumns));
         try (BufferAllocator allocator = MeteredAllocator.createAllocator(Long.MAX_VALUE);
                 VectorSchemaRoot remaining = ArrowRows.createRows(
                         storedColumns,
                         parsed.getRowCount() - rows.cardinality(),
                         allocator,
-                        (target, index) ->
-                                RowBlock.readColumn(schema, parsed, storedColumns.get(index), target, rows))) {
+                        (target, index) -> parsed.readColumn(schema, storedColumns.get(index), target, rows))) {
             return BlockBuilder.encodeBlocks(remaining, storedColumns, allocator);
         }
     }

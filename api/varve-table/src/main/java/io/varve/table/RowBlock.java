@@ -4,9 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.client.BlockInfo;
-import io.varve.protocol.BufferPool;
-import io.varve.protocol.runtime.WorkMeter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -14,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.NullVector;
@@ -32,17 +29,12 @@ public final class RowBlock {
     /** Counts the marked rows too, and has no bounds. */
     private final BlockStatistics statistics;
 
-    /** The stored indexes of the marked rows, and of those that {@link #selectRows} left out. */
+    /** The stored indexes of the marked rows, and of those that the scan or {@link #selectRows} left out. */
     private final BitSet omittedRows;
 
     private final int rowCount;
 
-    RowBlock(String table, StoredSchema schema, Set<String> scannedNames, BlockSource source) {
-        this(table, schema, scannedNames, source, source.getInfo().getMarkedRows());
-    }
-
-    private RowBlock(
-            String table, StoredSchema schema, Set<String> scannedNames, BlockSource source, BitSet omittedRows) {
+    RowBlock(String table, StoredSchema schema, Set<String> scannedNames, BlockSource source, BitSet omittedRows) {
         this.omittedRows = omittedRows;
         this.scannedNames = scannedNames;
         this.table = table;
@@ -79,6 +71,11 @@ public final class RowBlock {
         BitSet omitted = RowIndexes.toStored(indexes, omittedRows);
         omitted.flip(0, statistics.rowCount());
         return new RowBlock(table, schema, scannedNames, source, omitted);
+    }
+
+    /** Returns a view of this block that is read with another {@code schema} of the table. */
+    RowBlock withSchema(StoredSchema schema) {
+        return new RowBlock(table, schema, scannedNames, source, omittedRows);
     }
 
     /**
@@ -120,7 +117,7 @@ public final class RowBlock {
         try {
             return readContent(
                     block -> columns.stream()
-                            .map(column -> findStoredColumn(schema, block, column)
+                            .map(column -> block.findStoredColumn(schema, column)
                                     .map(stored -> viewColumn(block, stored, column, allocator, converted)))
                             .toList(),
                     reader);
@@ -131,8 +128,8 @@ public final class RowBlock {
 
     /** Adds the vector to {@code converted} if the result is a view of one. */
     private ArrowArray viewColumn(
-            ArrowBlock block, Column stored, Column column, BufferAllocator allocator, List<FieldVector> converted) {
-        ArrowArray array = requireNonNull(block.getColumns().get(stored.name()));
+            DecodedBlock block, Column stored, Column column, BufferAllocator allocator, List<FieldVector> converted) {
+        ArrowArray array = requireNonNull(block.getArray(stored.name()));
         if (stored.type().equals(column.type()) && !ArrowTypes.holdsSqlText(array.field(), stored.type())) {
             ArrayValidator.checkColumn(array, stored.type());
             return array;
@@ -141,7 +138,7 @@ public final class RowBlock {
                         List.of(column),
                         array.length(),
                         allocator,
-                        (target, index) -> readColumn(schema, block, column, target, new BitSet()))
+                        (target, index) -> block.readColumn(schema, column, target, new BitSet()))
                 .getVector(0);
         converted.add(vector);
         return ArrowArray.ofVector(vector);
@@ -149,7 +146,7 @@ public final class RowBlock {
 
     /** Waits for the fetch, and returns false if it ended early because no row matches the scan's filter. */
     boolean mayMatchFilter() {
-        return source.mayMatchFilter();
+        return source.awaitFetch().map(FetchedContent::mayMatchFilter).orElse(true);
     }
 
     /** Waits until a read needs no more I/O. */
@@ -189,108 +186,42 @@ public final class RowBlock {
                         columns,
                         allocator,
                         column -> mayOmit.test(column)
-                                && findStoredColumn(schema, block, column).isEmpty()),
+                                && block.findStoredColumn(schema, column).isEmpty()),
                 Function.identity());
     }
 
     /** Applies {@code decoder} and then {@code reader} while the content is valid. Only a failure of the first is the block's fault. */
-    @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
-    private <D, T> T readContent(Function<ArrowBlock, D> decoder, Function<D, T> reader) {
-        ByteBuffer content;
-        D decoded;
+    private <D, T> T readContent(Function<DecodedBlock, D> decoder, Function<D, T> reader) {
+        try (DecodedBlock block = decodeValidBlock(source::openContent)) {
+            return reader.apply(decodeValidBlock(() -> {
+                statistics.checkRowCount(block.getRowCount());
+                return decoder.apply(block);
+            }));
+        }
+    }
+
+    private <T> T decodeValidBlock(Supplier<T> step) {
         try {
-            content = source.acquireContent();
-            WorkMeter.reserveBytes(content.limit());
-            ArrowBlock block = ArrowBlock.parseContent(content.array(), content.limit());
-            statistics.checkRowCount(block);
-            decoded = decoder.apply(block);
+            return step.get();
         } catch (IllegalArgumentException | InexactValueException e) {
             throw describeInvalidBlock(table, getInfo(), e);
         }
-        T result = reader.apply(decoded);
-        WorkMeter.releaseBytes(content.limit());
-        BufferPool.releaseBuffer(content.array());
-        return result;
     }
 
     private VectorSchemaRoot readColumns(
-            ArrowBlock block, List<Column> columns, BufferAllocator allocator, Predicate<Column> isOmitted) {
+            DecodedBlock block, List<Column> columns, BufferAllocator allocator, Predicate<Column> isOmitted) {
         List<Column> loadedColumns = columns.stream().filter(isOmitted.negate()).toList();
         Iterator<FieldVector> loaded = ArrowRows.createRows(
                         loadedColumns,
                         getRowCount(),
                         allocator,
-                        (vector, index) -> readColumn(schema, block, loadedColumns.get(index), vector, omittedRows))
+                        (vector, index) -> block.readColumn(schema, loadedColumns.get(index), vector, omittedRows))
                 .getFieldVectors()
                 .iterator();
         List<FieldVector> vectors = new ArrayList<>();
         columns.forEach(column ->
                 vectors.add(isOmitted.test(column) ? new NullVector(column.name(), getRowCount()) : loaded.next()));
         return new VectorSchemaRoot(columns.stream().map(Column::toField).toList(), vectors, getRowCount());
-    }
-
-    static Optional<Column> findStoredColumn(StoredSchema schema, ArrowBlock block, Column column) {
-        return schema.getStoredColumns(schema.resolveName(column).name()).stream()
-                .filter(stored -> block.getColumns().containsKey(stored.name()))
-                .findFirst();
-    }
-
-    /** Reads the stored rows of {@code block} that are not among {@code omittedRows}. */
-    static void readColumn(
-            StoredSchema schema, ArrowBlock block, Column column, FieldVector target, BitSet omittedRows) {
-        Column stored = findStoredColumn(schema, block, column).orElse(null);
-        if (stored == null) {
-            return;
-        }
-        ArrowArray array = requireNonNull(block.getColumns().get(stored.name()));
-        ArrayValidator.checkColumn(array, stored.type());
-        try (FieldVector loaded = stored.toField().createVector(target.getAllocator())) {
-            if (ArrowTypes.holdsSqlText(array.field(), stored.type())) {
-                // The text 0.1 of a FLOAT is not the DOUBLE 0.1, so text is parsed before it is widened.
-                int start = omittedRows.nextClearBit(0);
-                int end = Math.max(start, omittedRows.previousClearBit(array.length() - 1) + 1);
-                loadRowsExcept(omittedRows.get(start, end), stored.type(), loaded, vector -> {
-                    ValueParser.parseStoredValues(
-                            array, new Column(column.name(), stored.type()), vector, start, end - start);
-                    vector.setValueCount(end - start);
-                });
-            } else {
-                loadRowsExcept(omittedRows, stored.type(), loaded, array::loadVector);
-            }
-            convertColumn(loaded, stored.type(), target, column);
-        }
-    }
-
-    /** {@code loader} fills a vector with all rows. */
-    private static void loadRowsExcept(
-            BitSet omittedRows, ColumnType layout, FieldVector target, Consumer<FieldVector> loader) {
-        if (omittedRows.isEmpty()) {
-            loader.accept(target);
-            return;
-        }
-        try (FieldVector allRows = target.getField().createVector(target.getAllocator())) {
-            loader.accept(allRows);
-            int rowCount = allRows.getValueCount() - omittedRows.cardinality();
-            new VectorAppender(allRows, target, layout, ArrowRows.NO_DICTIONARIES).appendAllExcept(omittedRows);
-            target.setValueCount(rowCount);
-        }
-    }
-
-    private static void convertColumn(FieldVector source, ColumnType storedType, FieldVector target, Column column) {
-        if (storedType.canWidenTo(column.type())) {
-            ArrowRows.convertVector(source, ArrowRows.NO_DICTIONARIES, target, column);
-            return;
-        }
-        try {
-            // Only the conversion to a scalar type detects each value that it would change.
-            checkArgument(!column.type().isNested() && !column.type().equals(ColumnType.NULL));
-            ArrowRows.convertVector(source, ArrowRows.NO_DICTIONARIES, target, column);
-        } catch (IllegalArgumentException | InexactValueException e) {
-            throw new TableException(
-                    "Column '%s' was widened to %s, and has a value that cannot be read as %s; use the wider type"
-                            .formatted(column.name(), storedType, column.type()),
-                    e);
-        }
     }
 
     static TableException describeInvalidBlock(String table, BlockInfo block, RuntimeException cause) {

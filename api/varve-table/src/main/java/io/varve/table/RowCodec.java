@@ -6,30 +6,22 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.protocol.BlockCodec;
-import io.varve.protocol.BufferPool;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.ChangeSchema;
-import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.EncodedRows;
 import io.varve.protocol.v1.KeyFilter;
 import io.varve.protocol.v1.NewBlock;
-import io.varve.protocol.v1.ReadRows;
 import io.varve.protocol.v1.RowPage;
 import io.varve.table.ColumnType.Kind;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.FieldVector;
@@ -163,105 +155,7 @@ public final class RowCodec {
         return selected.build();
     }
 
-    /** Like {@link #decodeRows}, but fetches only the needed columns. {@code block} is known once {@code access} has answered. */
-    public static CompletableFuture<RowPage> fetchRows(
-            ReadRows read, BlockAccess access, Supplier<BlockDescriptor> block) {
-        return access.runComputation(() -> runWithAllocator(0, allocator -> {
-                    StoredSchema schema = parseSchema(read.getTableMetadata());
-                    // A reused buffer holds other data where a column is not fetched, so the filter's columns are
-                    // needed too.
-                    return Stream.concat(
-                                    selectColumns(schema, read).stream()
-                                            .flatMap(column -> schema.getStoredColumns(column.name()).stream())
-                                            .map(Column::name),
-                                    KeyMatcher.ofFilter(read.getFilter()).listStoredNames())
-                            .collect(Collectors.toSet());
-                }))
-                .thenCompose(names ->
-                        ColumnFetch.fetchColumns(access, read.getHead(), names, KeyMatcher.ofFilter(read.getFilter())))
-                .thenCompose(fetched -> !fetched.mayMatchFilter()
-                        ? CompletableFuture.completedFuture(RowPage.getDefaultInstance())
-                        : access.runComputation(() -> {
-                            WorkMeter.reserveBytes(block.get().getUncompressedSize());
-                            byte[] content =
-                                    BufferPool.acquireBuffer(block.get().getUncompressedSize());
-                            RowPage page = decodeRows(
-                                    read,
-                                    content,
-                                    fetched.decompressInto(content),
-                                    block.get().getDeletionVector());
-                            BufferPool.releaseBuffer(content);
-                            return page;
-                        }));
-    }
-
-    /** Returns the rows that {@code read} selects from a block's {@code content}, which has the deletion vector {@code marks}. */
-    public static RowPage decodeRows(ReadRows read, byte[] content, DeletionVector marks) {
-        return decodeRows(read, content, content.length, marks);
-    }
-
-    private static RowPage decodeRows(ReadRows read, byte[] content, int size, DeletionVector marks) {
-        return runWithAllocator(size, allocator -> {
-            StoredSchema schema = parseSchema(read.getTableMetadata());
-            ArrowBlock block = ArrowBlock.parseContent(content, size);
-            BitSet omittedRows = KeyMatcher.ofFilter(read.getFilter()).matchRows(block);
-            if (!read.getSelectedRows().isEmpty()) {
-                omittedRows.and(BitSet.valueOf(read.getSelectedRows().asReadOnlyByteBuffer()));
-            }
-            omittedRows.flip(0, block.getRowCount());
-            marks.getRowsList().forEach(omittedRows::set);
-            int visibleCount = block.getRowCount() - omittedRows.cardinality();
-            if (visibleCount == 0 && read.getFirstRow() == 0) {
-                return RowPage.getDefaultInstance();
-            }
-            checkArgument(
-                    Integer.compareUnsigned(read.getFirstRow(), visibleCount) < 0,
-                    "first_row is %s; the block has %s rows",
-                    Integer.toUnsignedLong(read.getFirstRow()),
-                    visibleCount);
-            List<Column> columns = selectColumns(schema, read).stream()
-                    .filter(column ->
-                            RowBlock.findStoredColumn(schema, block, column).isPresent())
-                    .toList();
-            if (columns.isEmpty()) {
-                return RowPage.newBuilder().setTotalRowCount(visibleCount).build();
-            }
-            int rowCount = Math.min(visibleCount - read.getFirstRow(), computeMaxPageRowCount(columns));
-            omitOtherRows(omittedRows, block.getRowCount(), read.getFirstRow(), rowCount);
-            try (VectorSchemaRoot rows = ArrowRows.createRows(
-                            columns,
-                            rowCount,
-                            allocator,
-                            (target, index) ->
-                                    RowBlock.readColumn(schema, block, columns.get(index), target, omittedRows));
-                    BlockBuilder page = new BlockBuilder(columns, allocator)) {
-                page.appendRows(rows, 0, /* isImmutable= */ false);
-                return buildPage(page).toBuilder()
-                        .setTotalRowCount(visibleCount)
-                        .build();
-            }
-        });
-    }
-
-    private static List<Column> selectColumns(StoredSchema schema, ReadRows read) {
-        return read.getColumnsCount() == 0
-                ? schema.schema().columns()
-                : read.getColumnsList().stream()
-                        .map(schema.schema()::getColumn)
-                        .distinct()
-                        .toList();
-    }
-
-    /** Adds to the stored indexes in {@code omitted} all but {@code rowCount} of the other rows, from {@code firstRow} on. */
-    private static void omitOtherRows(BitSet omitted, int storedCount, int firstRow, int rowCount) {
-        RowIndexes.Converter converter = new RowIndexes.Converter(omitted);
-        int start = converter.toStored(firstRow);
-        int end = converter.toStored(firstRow + rowCount - 1) + 1;
-        omitted.set(0, start);
-        omitted.set(end, storedCount);
-    }
-
-    /** Returns a page without rows, whose fields are those that {@link #decodeRows} gives all columns. */
+    /** Returns a page without rows, whose fields are those that {@link PageReader} gives all columns. */
     public static RowPage describeColumns(ByteString tableMetadata) {
         return runWithAllocator(tableMetadata.size(), allocator -> {
             try (BlockBuilder page =
@@ -271,16 +165,7 @@ public final class RowCodec {
         });
     }
 
-    /** Widened values can be 32 times their stored size, so only the rows that a page can hold are converted. */
-    private static int computeMaxPageRowCount(List<Column> columns) {
-        long rowBits = columns.stream()
-                .map(Column::type)
-                .mapToLong(type -> type.isNested() ? Integer.SIZE : ArrowTypes.getBitWidth(type.getArrowType()))
-                .sum();
-        return (int) (8L * BlockBuilder.TARGET_BYTES / rowBits) + 1;
-    }
-
-    private static RowPage buildPage(BlockBuilder page) {
+    static RowPage buildPage(BlockBuilder page) {
         byte[] content = page.encodePage();
         WorkMeter.reserveBytes(2L * content.length);
         byte[] frame = BlockCodec.compressContent(content);
@@ -290,7 +175,7 @@ public final class RowCodec {
                 .build();
     }
 
-    private static <T> T runWithAllocator(int inputBytes, Function<BufferAllocator, T> conversion) {
+    static <T> T runWithAllocator(int inputBytes, Function<BufferAllocator, T> conversion) {
         long limit = BASE_MEMORY_BYTES + (long) MEMORY_BYTES_PER_INPUT_BYTE * inputBytes;
         try (BufferAllocator allocator = MeteredAllocator.createAllocator(limit)) {
             return conversion.apply(allocator);

@@ -51,6 +51,26 @@ final class RowIndexes {
         return visible;
     }
 
+    /** Returns the ascending indexes below {@code rowCount} that are not omitted. */
+    static int[] listOtherRows(BitSet omitted, int rowCount) {
+        int[] rows = new int[rowCount - omitted.get(0, rowCount).cardinality()];
+        for (int index = 0, row = 0; index < rows.length; ) {
+            row = omitted.nextClearBit(row);
+            int next = omitted.nextSetBit(row);
+            for (int end = next < 0 ? rowCount : Math.min(next, rowCount); row < end; row++) {
+                rows[index++] = row;
+            }
+        }
+        return rows;
+    }
+
+    /** Returns a new set of the indexes below {@code rowCount} that {@code indexes} lacks. */
+    static BitSet invert(BitSet indexes, int rowCount) {
+        BitSet others = indexes.get(0, rowCount);
+        others.flip(0, rowCount);
+        return others;
+    }
+
     /** Returns a new set of the indexes that only {@code indexes} has. */
     static BitSet subtract(BitSet indexes, BitSet removed) {
         BitSet difference = (BitSet) indexes.clone();

@@ -64,7 +64,7 @@ public final class ScanPlanner {
         };
     }
 
-    /** Fetches {@code columns} of the blocks, in order and in bounded memory. It filters no rows within a block. */
+    /** Fetches {@code columns} of the blocks, in order and in bounded memory. It may return rows outside the filter. */
     public Iterable<RowBlock> scanBlocks(List<Column> columns) {
         return skipUnmatchedBlocks(table.readBlocks(listBlocks(), columns, matcher, scannedBytes), matcher);
     }

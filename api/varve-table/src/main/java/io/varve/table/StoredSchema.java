@@ -195,6 +195,19 @@ record StoredSchema(
                         .toList());
     }
 
+    /** Returns a schema for reads, in which all but {@code columns} are null. */
+    StoredSchema retainStoredColumns(List<Column> columns) {
+        return new StoredSchema(
+                schema,
+                columns.stream()
+                        .map(Column::name)
+                        .distinct()
+                        .collect(Collectors.toMap(name -> name, this::getStoredColumns)),
+                droppedNames,
+                renameCount,
+                List.of());
+    }
+
     /** Returns {@code column} with the case that its name has in the table. */
     Column resolveName(Column column) {
         return storedColumns.containsKey(column.name())

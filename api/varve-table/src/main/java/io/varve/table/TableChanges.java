@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -44,14 +45,29 @@ public final class TableChanges implements Iterable<ChangedRows> {
     private final Database database;
     private final long fromVersion;
     private final TableSnapshot last;
+    private final Map<Long, VersionInfo.Change> history;
+
+    // The columns that are fetched.
+    private final List<Column> insertColumns;
+    private final List<Column> deleteColumns;
 
     /** Each reads the changes of one version, or of consecutive appends. */
     private final List<Supplier<Iterable<ChangedRows>>> steps = new ArrayList<>();
 
-    private TableChanges(Database database, long fromVersion, TableSnapshot last) {
+    private TableChanges(
+            Database database,
+            long fromVersion,
+            TableSnapshot last,
+            Map<Long, VersionInfo.Change> history,
+            List<Column> insertColumns,
+            List<Column> deleteColumns) {
         this.database = database;
         this.fromVersion = fromVersion;
         this.last = last;
+        this.history = history;
+        this.insertColumns = insertColumns;
+        this.deleteColumns = deleteColumns;
+        planSteps();
     }
 
     /** Like {@link #open(Database, String, long, long)}, up to the latest version. */
@@ -81,9 +97,29 @@ public final class TableChanges implements Iterable<ChangedRows> {
             // Fails before any row is returned.
             database.getSnapshot(fromVersion);
         }
-        TableChanges changes = new TableChanges(database, fromVersion, TableSnapshot.open(to, table));
-        changes.planSteps(history);
-        return changes;
+        TableSnapshot last = TableSnapshot.open(to, table);
+        List<Column> columns = last.getSchema().columns();
+        return new TableChanges(database, fromVersion, last, history, columns, columns);
+    }
+
+    /**
+     * Returns the same changes, whose deleted rows have values only in {@code columns}, and null in the others. A consumer that applies
+     * changes by a key needs no more, and the other columns of the blocks with deleted rows are then not fetched.
+     */
+    public TableChanges withDeleteColumns(List<String> columns) {
+        checkArgument(!columns.isEmpty(), "columns is empty; expected at least one column for the deleted rows");
+        return new TableChanges(
+                database,
+                fromVersion,
+                last,
+                history,
+                insertColumns,
+                columns.stream().map(getSchema()::getColumn).toList());
+    }
+
+    /** Returns the same changes, of which only the blocks and the row indexes can be read. */
+    TableChanges withoutValues() {
+        return new TableChanges(database, fromVersion, last, history, List.of(), List.of());
     }
 
     public long getFromVersion() {
@@ -138,7 +174,7 @@ public final class TableChanges implements Iterable<ChangedRows> {
         return change.removedBlockIds().isEmpty() && change.markedBlockIds().isEmpty();
     }
 
-    private void planSteps(Map<Long, VersionInfo.Change> history) {
+    private void planSteps() {
         List<Long> appendedIds = new ArrayList<>();
         long appendVersion = fromVersion;
         for (Map.Entry<Long, VersionInfo.Change> entry : history.entrySet()) {
@@ -162,7 +198,7 @@ public final class TableChanges implements Iterable<ChangedRows> {
         blockIds.clear();
         if (!batch.isEmpty()) {
             steps.add(() -> Iterables.transform(
-                    readBlocks(database.getSnapshot(version), batch),
+                    readBlocks(database.getSnapshot(version), batch, insertColumns),
                     block -> new ChangedRows(block.getInfo().getAddedVersion(), Kind.INSERT, block)));
         }
     }
@@ -172,8 +208,9 @@ public final class TableChanges implements Iterable<ChangedRows> {
         Snapshot after = database.getSnapshot(version);
         int newCount = change.removedBlockIds().isEmpty() ? change.addedBlockCount() : change.insertedBlockCount();
         boolean isDeclared = !change.deletedRows().isEmpty();
-        Iterable<RowBlock> copies =
-                readBlocks(after, isDeclared ? List.of() : listAddedIds(change, newCount, change.addedBlockCount()));
+        List<Column> allColumns = getSchema().columns();
+        Iterable<RowBlock> copies = readBlocks(
+                after, isDeclared ? List.of() : listAddedIds(change, newCount, change.addedBlockCount()), allColumns);
         // Without a declaration, only the values tell which rows are copies. Equal rows are interchangeable.
         RowHashes hashes = new RowHashes();
         LongStream.Builder copiedHashes = LongStream.builder();
@@ -187,45 +224,56 @@ public final class TableChanges implements Iterable<ChangedRows> {
                 isDeclared
                         ? readDeclaredRows(before, change.deletedRows())
                         : Iterables.transform(
-                                readBlocks(before, change.removedBlockIds()),
+                                readBlocks(
+                                        before,
+                                        change.removedBlockIds(),
+                                        unmatched.isEmpty() ? deleteColumns : allColumns),
                                 block -> unmatched.isEmpty()
                                         ? block
                                         : selectRows(block, hashes, hash -> !unmatched.removeHash(hash))));
         // This iteration starts after that of the removed blocks.
         Iterable<RowBlock> inserted = () -> Iterators.concat(
-                readBlocks(after, listAddedIds(change, 0, newCount)).iterator(),
+                readBlocks(after, listAddedIds(change, 0, newCount), insertColumns)
+                        .iterator(),
                 Iterators.transform(
                         (unmatched.isEmpty() ? List.<RowBlock>of() : copies).iterator(),
                         block -> selectRows(block, hashes, unmatched::removeHash)));
+        StoredSchema deleteSchema = last.getStoredSchema().retainStoredColumns(deleteColumns);
         return Iterables.concat(
-                Iterables.transform(deleted, block -> new ChangedRows(version, Kind.DELETE, block)),
+                Iterables.transform(
+                        deleted, block -> new ChangedRows(version, Kind.DELETE, block.withSchema(deleteSchema))),
                 Iterables.transform(inserted, block -> new ChangedRows(version, Kind.INSERT, block)));
     }
 
     private Iterable<RowBlock> readMarkedRows(Snapshot before, Snapshot after, List<Long> blockIds) {
         Map<Long, BlockInfo> marked = Maps.uniqueIndex(after.findBlocks(last.getName(), blockIds), BlockInfo::getId);
-        return Iterables.transform(
-                readBlocks(before, blockIds),
-                block -> block.selectRows(RowIndexes.toVisible(
-                        requireNonNull(marked.get(block.getInfo().getId())).getMarkedRows(),
-                        block.getInfo().getMarkedRows())));
+        return readDeletedRows(
+                before,
+                blockIds,
+                block -> requireNonNull(marked.get(block.getId())).getMarkedRows());
     }
 
     /** The leader does not compare the declared indexes with the row counts. */
     private Iterable<RowBlock> readDeclaredRows(Snapshot before, Map<Long, List<Integer>> rowsByBlockId) {
-        return Iterables.transform(readBlocks(before, rowsByBlockId.keySet()), block -> {
-            BlockInfo info = block.getInfo();
+        return readDeletedRows(before, rowsByBlockId.keySet(), block -> {
+            int rowCount = BlockStatistics.ofBlock(last.getName(), block).rowCount() + block.getMarkedRowCount();
             BitSet rows = new BitSet();
-            requireNonNull(rowsByBlockId.get(info.getId())).stream()
-                    .filter(row -> row < block.getRowCount() + info.getMarkedRowCount())
+            requireNonNull(rowsByBlockId.get(block.getId())).stream()
+                    .filter(row -> row < rowCount)
                     .forEach(rows::set);
-            return block.selectRows(RowIndexes.toVisible(rows, info.getMarkedRows()));
+            return rows;
         });
     }
 
+    private Iterable<RowBlock> readDeletedRows(
+            Snapshot before, Collection<Long> blockIds, Function<BlockInfo, BitSet> findRows) {
+        return last.withSnapshot(before)
+                .readSelectedRows(before.findBlocks(last.getName(), blockIds), deleteColumns, findRows);
+    }
+
     /** Stored names keep their meaning until a reset, so the last version's schema reads the blocks of all earlier ones. */
-    private Iterable<RowBlock> readBlocks(Snapshot snapshot, Collection<Long> blockIds) {
-        return last.withSnapshot(snapshot).readBlocks(snapshot.findBlocks(last.getName(), blockIds));
+    private Iterable<RowBlock> readBlocks(Snapshot snapshot, Collection<Long> blockIds, List<Column> columns) {
+        return last.withSnapshot(snapshot).readBlocks(snapshot.findBlocks(last.getName(), blockIds), columns);
     }
 
     private static Collection<Long> listAddedIds(VersionInfo.Change change, int startIndex, int endIndex) {

@@ -5,11 +5,13 @@ import io.varve.client.BlockInfo;
 import io.varve.client.Snapshot;
 import io.varve.protocol.runtime.WorkMeter;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class TableScan extends AbstractIterator<RowBlock> {
     private final boolean decompressesAhead;
     private final Queue<BlockSource> fetches = new ArrayDeque<>();
     private final Queue<BlockSource> decompressions = new ArrayDeque<>();
+    private @Nullable Function<BlockInfo, BitSet> rowSelector;
     private long storedBytes;
     private long uncompressedBytes;
 
@@ -58,6 +61,12 @@ final class TableScan extends AbstractIterator<RowBlock> {
         this.blocks = blocks;
     }
 
+    /** Makes a scan without a filter return only the stored rows of each block that {@code selector} returns. */
+    TableScan selectRows(Function<BlockInfo, BitSet> selector) {
+        rowSelector = selector;
+        return this;
+    }
+
     @Override
     protected @Nullable RowBlock computeNext() {
         while (fetches.size() + decompressions.size() < MAX_WINDOW_BLOCKS
@@ -70,7 +79,7 @@ final class TableScan extends AbstractIterator<RowBlock> {
         while (uncompressedBytes < MAX_UNCOMPRESSED_BYTES && !fetches.isEmpty()) {
             BlockSource block = fetches.remove();
             if (decompressesAhead && !columnNames.isEmpty() && !WorkMeter.isMetered()) {
-                block.decompressAhead();
+                block.decodeAhead(fetched -> findOmittedRows(block.getInfo(), fetched.matchingRows()));
             }
             decompressions.add(block);
             uncompressedBytes += block.getInfo().getUncompressedSize();
@@ -81,15 +90,28 @@ final class TableScan extends AbstractIterator<RowBlock> {
         }
         storedBytes -= block.getInfo().getStoredSize();
         uncompressedBytes -= block.getInfo().getUncompressedSize();
-        return new RowBlock(table, schema, columnNames, block);
+        BitSet matchingRows = filter.isSelective()
+                ? block.awaitFetch().map(FetchedContent::matchingRows).orElse(null)
+                : null;
+        return new RowBlock(table, schema, columnNames, block, findOmittedRows(block.getInfo(), matchingRows));
     }
 
-    private CompletableFuture<ColumnFetch.FetchedContent> startFetch(BlockInfo block) {
+    private BitSet findOmittedRows(BlockInfo block, @Nullable BitSet matchingRows) {
+        BitSet omittedRows = block.getMarkedRows();
+        BitSet selectedRows = rowSelector == null ? matchingRows : rowSelector.apply(block);
+        if (selectedRows != null) {
+            int storedCount = BlockStatistics.ofBlock(table, block).rowCount() + block.getMarkedRowCount();
+            omittedRows.or(RowIndexes.invert(selectedRows, storedCount));
+        }
+        return omittedRows;
+    }
+
+    private CompletableFuture<FetchedContent> startFetch(BlockInfo block) {
         if (columnNames.isEmpty()) {
-            return CompletableFuture.completedFuture(content -> 0);
+            return CompletableFuture.completedFuture(FetchedContent.ofWholeBlock(0, content -> {}));
         }
         BlockFetch fetch = new BlockFetch(snapshot, table, block, fetchedBytes);
-        return columnNames.size() == schema.schema().columns().size() && !filter.isSelective()
+        return columnNames.size() == schema.schema().columns().size() && !filter.isSelective() && rowSelector == null
                 ? fetch.fetchBlock()
                 : fetch.fetchColumns(storedNames, filter);
     }

@@ -5,15 +5,15 @@ import io.varve.client.BlockInfo;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
-import io.varve.protocol.BufferPool;
 import io.varve.protocol.v1.FailureCode;
-import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -148,26 +148,42 @@ public final class TableSnapshot {
             KeyMatcher filter,
             LongAdder fetchedBytes,
             boolean decompressesAhead) {
-        Set<String> names = columns.stream()
-                .map(column -> getSchema().getColumn(column.name()).name())
-                .collect(Collectors.toSet());
+        Set<String> names = resolveNames(columns);
         return () -> new TableScan(
                 snapshot, getName(), schema, names, blocks.iterator(), filter, fetchedBytes, decompressesAhead);
     }
 
+    /** Reads only the stored rows of each block that {@code selector} returns, which costs little if they are few. */
+    Iterable<RowBlock> readSelectedRows(
+            Iterable<BlockInfo> blocks, List<Column> columns, Function<BlockInfo, BitSet> selector) {
+        Set<String> names = resolveNames(columns);
+        return () -> new TableScan(
+                        snapshot,
+                        getName(),
+                        schema,
+                        names,
+                        blocks.iterator(),
+                        KeyMatcher.ALL_ROWS,
+                        new LongAdder(),
+                        /* decompressesAhead= */ true)
+                .selectRows(selector);
+    }
+
+    private Set<String> resolveNames(List<Column> columns) {
+        return columns.stream()
+                .map(column -> getSchema().getColumn(column.name()).name())
+                .collect(Collectors.toSet());
+    }
+
     /** Starts to fetch the head of {@code block}. The result waits for its fields, which include dropped columns. */
-    @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
     Supplier<List<Field>> fetchFields(BlockInfo block) {
         BlockSource source = new BlockSource(
                 block,
                 new BlockFetch(snapshot, getName(), block, new LongAdder())
                         .fetchColumns(Set.of(), KeyMatcher.ALL_ROWS));
         return () -> {
-            try {
-                ByteBuffer content = source.acquireContent();
-                List<Field> fields = ArrowMessages.readSchema(content).getFields();
-                BufferPool.releaseBuffer(content.array());
-                return fields;
+            try (DecodedBlock content = source.openContent()) {
+                return content.listFields();
             } catch (IllegalArgumentException e) {
                 throw RowBlock.describeInvalidBlock(getName(), block, e);
             }

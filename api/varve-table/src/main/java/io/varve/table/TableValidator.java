@@ -135,7 +135,7 @@ public final class TableValidator {
     /** {@code types} returns null for a column that no reader uses. */
     private static void checkBlock(ArrowBlock block, ByteString metadata, Function<Field, @Nullable ColumnType> types) {
         BlockStatistics statistics = BlockStatistics.parseMetadata(metadata.toByteArray());
-        statistics.checkRowCount(block);
+        statistics.checkRowCount(block.getRowCount());
         for (ArrowArray array : block.getColumns().values()) {
             WorkMeter.recordWork(array.length());
             ColumnType type = types.apply(array.field());

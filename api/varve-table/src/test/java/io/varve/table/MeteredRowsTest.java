@@ -9,9 +9,10 @@ import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.runtime.WorkMeter;
-import io.varve.protocol.v1.DeletionVector;
+import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.ReadRows;
+import io.varve.protocol.v1.RowPage;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -66,8 +67,7 @@ class MeteredRowsTest {
         byte[] content = decompressBlock(RowCodec.encodeRows(table, rows).getBlocks(0));
         ReadRows read = ReadRows.newBuilder().setTableMetadata(table).build();
         assertThat(countAborts(() -> RowCodec.encodeRows(table, rows))).isGreaterThan(20);
-        assertThat(countAborts(() -> RowCodec.decodeRows(read, content, DeletionVector.getDefaultInstance())))
-                .isGreaterThan(20);
+        assertThat(countAborts(() -> decodeRows(read, content))).isGreaterThan(20);
     }
 
     @Test
@@ -87,8 +87,7 @@ class MeteredRowsTest {
                 StoredSchema.ofNewTable(TableSchema.of(narrow)).widenColumn("v", new ColumnType("HUGEINT"));
         ReadRows.Builder read = ReadRows.newBuilder().setTableMetadata(ByteString.copyFrom(widened.toMetadata()));
         for (int firstRow : List.of(1000, rowCount - 7)) {
-            byte[] frame = RowCodec.decodeRows(
-                            read.setFirstRow(firstRow).build(), content, DeletionVector.getDefaultInstance())
+            byte[] frame = decodeRows(read.setFirstRow(firstRow).build(), content)
                     .getCompressedRows()
                     .toByteArray();
             byte[] page = Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame));
@@ -103,6 +102,14 @@ class MeteredRowsTest {
     @Test
     void columnLookupsAreLinearInTheColumnCount() {
         assertThat(measureLookupBytes(4000)).isLessThan(8 * measureLookupBytes(1000));
+    }
+
+    private static RowPage decodeRows(ReadRows read, byte[] content) {
+        return new PageReader(read.toBuilder().setBlockId(1).build())
+                .decodeRows(
+                        BlockDescriptor.getDefaultInstance(),
+                        FetchedContent.ofWholeBlock(
+                                content.length, target -> System.arraycopy(content, 0, target, 0, content.length)));
     }
 
     /** Names in upper case make each comparison allocate, so the bytes count the comparisons. */

@@ -4,10 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
+import io.varve.protocol.BufferValues.Strings;
+import io.varve.protocol.BufferValues.Words;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +45,51 @@ final class BufferCodec {
             case BufferLayout.OPAQUE -> ByteCodec.decodeBytes(input, ByteCodec.takeBytes(buffer, count));
             case BufferLayout.STRINGS -> decodeStrings(input, buffer, count);
             case 1, 2, 4, 8 ->
-                IntegerCodec.writeValues(
-                        IntegerCodec.decodeValues(input, count, width),
-                        ByteCodec.takeBytes(buffer, count * width),
-                        width,
-                        width);
+                decodeWords(input, width, count, null).writeValues(ByteCodec.takeBytes(buffer, count * width));
             case 16, 32 -> decodeWideValues(input, ByteCodec.takeBytes(buffer, count * width), width, count);
             default -> throw new IllegalArgumentException("The value width " + width + " is invalid");
         }
         Arrays.fill(buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.arrayOffset() + size, (byte) 0);
+    }
+
+    /** Returns the bytes of the next buffer, or null unless it has the opaque {@code layout}. */
+    static @Nullable ByteBuffer decodeBytes(ByteBuffer input, BufferLayout layout) {
+        return hasLayout(input, layout) ? ByteCodec.readBytes(input, layout.count()) : null;
+    }
+
+    /**
+     * Returns the values of the next buffer at the ascending {@code indexes}, or all if that is null. The result is null if the buffer has
+     * another {@code layout}, or is a dictionary of wide values.
+     */
+    static @Nullable BufferValues decodeValues(ByteBuffer input, BufferLayout layout, int @Nullable [] indexes) {
+        if (!hasLayout(input, layout)) {
+            return null;
+        }
+        if (layout.width() != BufferLayout.STRINGS) {
+            return layout.width() > Long.BYTES && input.get() == DICTIONARY
+                    ? null
+                    : decodeWords(input, layout.width(), layout.count(), indexes);
+        }
+        if (input.get() == DICTIONARY) {
+            Strings strings = decodeDictionary(input, layout.count(), layout.size(), indexes);
+            return indexes != null && indexes.length < strings.offsets().length ? strings.removeCodes() : strings;
+        }
+        int[] offsets = decodeOffsets(input, layout.count(), layout.size());
+        long[] codes =
+                indexes == null ? null : Arrays.stream(indexes).asLongStream().toArray();
+        return new Strings(decodeText(input, offsets), offsets, codes).removeCodes();
+    }
+
+    private static boolean hasLayout(ByteBuffer input, BufferLayout layout) {
+        return input.get() == layout.width() && input.getInt() == layout.size() && input.getInt() == layout.count();
+    }
+
+    private static Words decodeWords(ByteBuffer input, int width, int count, int @Nullable [] indexes) {
+        List<long[]> words = new ArrayList<>();
+        for (int offset = 0; offset < width; offset += Long.BYTES) {
+            words.add(IntegerCodec.decodeValues(input, count, Math.min(width, Long.BYTES), indexes));
+        }
+        return new Words(width, words);
     }
 
     /** Without a dictionary, encodes each 64-bit word of the values separately. */
@@ -73,13 +113,10 @@ final class BufferCodec {
 
     private static void decodeWideValues(ByteBuffer input, ByteBuffer buffer, int width, int count) {
         if (input.get() == DICTIONARY) {
-            decodeDictionary(input, buffer, count);
+            expandDictionary(input, buffer, count);
             checkArgument(!buffer.hasRemaining());
-            return;
-        }
-        for (int offset = 0; offset < width; offset += Long.BYTES) {
-            IntegerCodec.writeValues(
-                    IntegerCodec.decodeValues(input, count, Long.BYTES), buffer.position(offset), Long.BYTES, width);
+        } else {
+            decodeWords(input, width, count, null).writeValues(buffer);
         }
     }
 
@@ -97,8 +134,13 @@ final class BufferCodec {
     private static void decodeStrings(ByteBuffer input, ByteBuffer buffer, int count) {
         IntBuffer offsetBuffer =
                 ByteCodec.takeBytes(buffer, getOffsetsSize(count)).asIntBuffer();
-        int[] offsets =
-                input.get() == DICTIONARY ? decodeDictionary(input, buffer, count) : decodeText(input, buffer, count);
+        int[] offsets;
+        if (input.get() == DICTIONARY) {
+            offsets = expandDictionary(input, buffer, count);
+        } else {
+            offsets = decodeOffsets(input, count, buffer.remaining());
+            ByteCodec.decodeBytes(input, ByteCodec.takeBytes(buffer, offsets[count]));
+        }
         offsetBuffer.put(offsetBuffer.limit() - 1, 0).put(offsets);
     }
 
@@ -115,15 +157,23 @@ final class BufferCodec {
                 .concat(ByteCodec.encodeBytes(text.slice(0, offsets[lengths.length])));
     }
 
-    /** Appends the strings to {@code output}, and returns their offsets. */
-    private static int[] decodeText(ByteBuffer input, ByteBuffer output, int count) {
-        long[] lengths = IntegerCodec.decodeValues(input, count, Integer.BYTES);
+    /** Returns the offsets of {@code count} strings, which have at most {@code maxSize} bytes together. */
+    private static int[] decodeOffsets(ByteBuffer input, int count, int maxSize) {
+        long[] lengths = IntegerCodec.decodeValues(input, count, Integer.BYTES, null);
         int[] offsets = new int[count + 1];
+        long size = 0;
         for (int index = 0; index < count; index++) {
-            offsets[index + 1] = offsets[index] + (int) lengths[index];
+            size += lengths[index] & 0xffff_ffffL;
+            offsets[index + 1] = (int) size;
         }
-        ByteCodec.decodeBytes(input, ByteCodec.takeBytes(output, offsets[count]));
+        checkArgument(size <= maxSize);
         return offsets;
+    }
+
+    private static byte[] decodeText(ByteBuffer input, int[] offsets) {
+        byte[] text = new byte[offsets[offsets.length - 1]];
+        ByteCodec.decodeBytes(input, ByteBuffer.wrap(text));
+        return text;
     }
 
     /** Returns null if too many values are distinct, or two of them have the same hash. */
@@ -163,20 +213,15 @@ final class BufferCodec {
                 .concat(IntegerCodec.encodeSmallValues(dictionary.codes));
     }
 
-    /** Like {@link #decodeText}. */
-    private static int[] decodeDictionary(ByteBuffer input, ByteBuffer output, int count) {
-        int entryCount = Objects.checkIndex(input.getInt(), count + 1);
-        int[] entryOffsets = decodeText(input, output.slice(), entryCount);
-        byte[] entries = new byte[entryOffsets[entryCount]];
-        output.get(output.position(), entries);
-        long[] codes = IntegerCodec.decodeValues(input, count, Integer.BYTES);
-        int[] offsets = new int[count + 1];
-        for (int index = 0; index < count; index++) {
-            int start = entryOffsets[(int) codes[index]];
-            int length = entryOffsets[(int) codes[index] + 1] - start;
-            output.put(entries, start, length);
-            offsets[index + 1] = offsets[index] + length;
-        }
-        return offsets;
+    /** Appends the strings to {@code output}, and returns their offsets. */
+    private static int[] expandDictionary(ByteBuffer input, ByteBuffer output, int count) {
+        Strings strings = decodeDictionary(input, count, output.remaining(), null);
+        return strings.copyStrings(Objects.requireNonNull(strings.codes()), output);
+    }
+
+    private static Strings decodeDictionary(ByteBuffer input, int count, int maxSize, int @Nullable [] indexes) {
+        int[] offsets = decodeOffsets(input, Objects.checkIndex(input.getInt(), count + 1), maxSize);
+        return new Strings(
+                decodeText(input, offsets), offsets, IntegerCodec.decodeValues(input, count, Integer.BYTES, indexes));
     }
 }

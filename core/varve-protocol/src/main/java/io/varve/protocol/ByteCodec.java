@@ -32,6 +32,16 @@ final class ByteCodec {
         }
     }
 
+    /** Returns the {@code size} decoded bytes, which are a view of {@code input} if they are not compressed. */
+    static ByteBuffer readBytes(ByteBuffer input, int size) {
+        if (input.get(input.position()) == RAW) {
+            return takeBytes(input.position(input.position() + 1), size);
+        }
+        ByteBuffer output = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
+        decodeBytes(input, output);
+        return output;
+    }
+
     /** Returns the byte {@code tag}, and then {@code fields} with 32 bits each. */
     static ByteString encodeHeader(int tag, int... fields) {
         ByteBuffer header =

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Compresses fixed-width values of up to 64 bits, with whichever encoding makes a sample of them smallest. */
 final class IntegerCodec {
@@ -52,15 +53,16 @@ final class IntegerCodec {
         return encodeBySample(values, Integer.BYTES, OFFSET, DELTA);
     }
 
-    static long[] decodeValues(ByteBuffer input, int count, int width) {
+    /** Returns the values at the ascending {@code indexes}, or all {@code count} if that is null. */
+    static long[] decodeValues(ByteBuffer input, int count, int width, int @Nullable [] indexes) {
         byte encoding = input.get();
         if (encoding != DICTIONARY) {
-            return decodeAs(encoding, input, count, width);
+            return decodeAs(encoding, input, count, width, indexes);
         }
         int entryCount = Objects.checkIndex(input.getInt(), count + 1);
-        long[] entries = decodeAs(input.get(), input, entryCount, width);
-        long[] values = decodeAs(input.get(), input, count, Integer.BYTES);
-        for (int index = 0; index < count; index++) {
+        long[] entries = decodeAs(input.get(), input, entryCount, width, null);
+        long[] values = decodeAs(input.get(), input, count, Integer.BYTES, indexes);
+        for (int index = 0; index < values.length; index++) {
             values[index] = entries[(int) values[index]];
         }
         return values;
@@ -90,12 +92,23 @@ final class IntegerCodec {
             buffer.asLongBuffer().put(values);
             return;
         }
-        for (int index = 0, offset = buffer.position(); index < values.length; index++, offset += stride) {
-            switch (width) {
-                case 1 -> buffer.put(offset, (byte) values[index]);
-                case 2 -> buffer.putShort(offset, (short) values[index]);
-                case 4 -> buffer.putInt(offset, (int) values[index]);
-                default -> buffer.putLong(offset, values[index]);
+        int start = buffer.position();
+        // A loop for each width is twice as fast as one with the choice inside.
+        if (width == Long.BYTES) {
+            for (int index = 0; index < values.length; index++) {
+                buffer.putLong(start + index * stride, values[index]);
+            }
+        } else if (width == Integer.BYTES) {
+            for (int index = 0; index < values.length; index++) {
+                buffer.putInt(start + index * stride, (int) values[index]);
+            }
+        } else if (width == Short.BYTES) {
+            for (int index = 0; index < values.length; index++) {
+                buffer.putShort(start + index * stride, (short) values[index]);
+            }
+        } else {
+            for (int index = 0; index < values.length; index++) {
+                buffer.put(start + index * stride, (byte) values[index]);
             }
         }
     }
@@ -149,31 +162,43 @@ final class IntegerCodec {
         return encoded;
     }
 
-    private static long[] decodeAs(byte encoding, ByteBuffer input, int count, int width) {
+    private static long[] decodeAs(byte encoding, ByteBuffer input, int count, int width, int @Nullable [] indexes) {
         if (encoding == PLAIN) {
-            ByteBuffer bytes = ByteBuffer.allocate(count * width).order(ByteOrder.LITTLE_ENDIAN);
-            ByteCodec.decodeBytes(input, bytes.slice());
-            return readValues(bytes, width, width, count);
+            ByteBuffer bytes = ByteCodec.readBytes(input, count * width);
+            return selectValues(readValues(bytes, width, width, count), indexes);
         }
         long base = input.getLong();
         int bitCount = input.get();
         checkArgument((encoding == OFFSET || encoding == DELTA) && bitCount <= Long.SIZE);
-        long[] values = new long[count];
-        byte[] plane = new byte[count];
+        // Each delta depends on all earlier ones.
+        int[] decodedIndexes = encoding == OFFSET ? indexes : null;
+        long[] values = new long[decodedIndexes == null ? count : decodedIndexes.length];
+        if (encoding == OFFSET && base != 0) {
+            Arrays.fill(values, base);
+        }
         for (int shift = 0; shift < bitCount; shift += Byte.SIZE) {
             int planeBits = getPlaneBits(bitCount - shift);
-            ByteCodec.decodeBytes(input, ByteBuffer.wrap(plane, 0, (count * planeBits + 7) / 8));
-            insertPlane(plane, values, shift, planeBits);
+            addPlane(ByteCodec.readBytes(input, (count * planeBits + 7) / 8), planeBits, shift, decodedIndexes, values);
+        }
+        if (encoding == OFFSET) {
+            return values;
         }
         for (int index = 0; index < count; index++) {
-            if (encoding == DELTA) {
-                base += (values[index] >>> 1) ^ -(values[index] & 1);
-                values[index] = base;
-            } else {
-                values[index] += base;
-            }
+            base += (values[index] >>> 1) ^ -(values[index] & 1);
+            values[index] = base;
         }
-        return values;
+        return selectValues(values, indexes);
+    }
+
+    private static long[] selectValues(long[] values, int @Nullable [] indexes) {
+        if (indexes == null) {
+            return values;
+        }
+        long[] selected = new long[indexes.length];
+        for (int index = 0; index < indexes.length; index++) {
+            selected[index] = values[indexes[index]];
+        }
+        return selected;
     }
 
     /** The last plane packs 1, 2 or 4 bits for each value, because zstd compresses bytes with so few bits poorly. */
@@ -189,10 +214,27 @@ final class IntegerCodec {
         return plane;
     }
 
-    private static void insertPlane(byte[] plane, long[] values, int shift, int planeBits) {
+    private static void addPlane(ByteBuffer plane, int planeBits, int shift, int @Nullable [] indexes, long[] values) {
+        byte[] bytes = plane.array();
+        int start = plane.arrayOffset();
         long mask = (1L << planeBits) - 1;
-        for (int index = 0, bit = 0; index < values.length; index++, bit += planeBits) {
-            values[index] |= ((plane[bit >> 3] >> (bit & 7)) & mask) << shift;
+        int index = 0;
+        if (indexes == null && planeBits == Byte.SIZE) {
+            for (; index < values.length; index++) {
+                values[index] += (bytes[start + index] & 0xffL) << shift;
+            }
+        } else if (indexes == null) {
+            int groupCount = Long.SIZE / planeBits;
+            for (int offset = 0; index + groupCount <= values.length; offset += Long.BYTES) {
+                long word = plane.getLong(offset);
+                for (int end = index + groupCount; index < end; index++, word >>>= planeBits) {
+                    values[index] += (word & mask) << shift;
+                }
+            }
+        }
+        for (; index < values.length; index++) {
+            int bit = (indexes == null ? index : indexes[index]) * planeBits;
+            values[index] += ((bytes[start + (bit >> 3)] >> (bit & 7)) & mask) << shift;
         }
     }
 }

@@ -10,6 +10,9 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The head of a block's stored form in which each section of the content is compressed and checksummed separately, so that a
@@ -40,6 +43,9 @@ public final class SectionedFrame {
                     .build();
         }
     }
+
+    /** The {@code bitmap} covers all rows, even if {@code values} has only some. */
+    public record FlatSection(ByteBuffer bitmap, BufferValues values) {}
 
     /** {@code data} is a whole frame or its head. Throws {@link IllegalArgumentException} if the directory is invalid. */
     public SectionedFrame(ByteString data) {
@@ -107,16 +113,36 @@ public final class SectionedFrame {
 
     /** Writes {@code section}, whose bytes are {@code stored}, to its offset in {@code content}. */
     public static void decodeSection(Section section, ByteString stored, byte[] content) {
+        readSection(section, stored, input -> {
+            ByteBuffer output = sliceContent(content, section.contentOffset, section.contentSize);
+            while (output.hasRemaining()) {
+                BufferCodec.decodeBuffer(input, output);
+            }
+            return Optional.empty();
+        });
+    }
+
+    /**
+     * Decodes the values at the ascending {@code indexes}, or all if that is null, of a {@code section} that consists of a {@code bitmap}
+     * and {@code values}. The result is empty if the writer divided or encoded the section in another way.
+     */
+    public static Optional<FlatSection> decodeValues(
+            Section section, ByteString stored, BufferLayout bitmap, BufferLayout values, int @Nullable [] indexes) {
+        return readSection(
+                section,
+                stored,
+                input -> Optional.ofNullable(BufferCodec.decodeBytes(input, bitmap))
+                        .flatMap(bytes -> Optional.ofNullable(BufferCodec.decodeValues(input, values, indexes))
+                                .map(decoded -> new FlatSection(bytes, decoded))));
+    }
+
+    private static <T> T readSection(Section section, ByteString stored, Function<ByteBuffer, T> reader) {
         checkArgument(
                 ByteStrings.computeChecksum(stored) == section.checksum,
                 "The section at offset %s does not match its checksum",
                 section.offset);
         try {
-            ByteBuffer input = ByteBuffer.wrap(stored.toByteArray()).order(ByteOrder.LITTLE_ENDIAN);
-            ByteBuffer output = sliceContent(content, section.contentOffset, section.contentSize);
-            while (output.hasRemaining()) {
-                BufferCodec.decodeBuffer(input, output);
-            }
+            return reader.apply(ByteBuffer.wrap(stored.toByteArray()).order(ByteOrder.LITTLE_ENDIAN));
         } catch (RuntimeException e) {
             throw new IllegalArgumentException("The section at offset " + section.offset + " is malformed", e);
         }

@@ -9,6 +9,8 @@ import io.varve.sql.VarveSql;
 import io.varve.table.TableChanges;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,15 +34,23 @@ public final class ChangesCommand extends ReadCommand {
     @Option(names = "--to-version", paramLabel = "N", description = "The last version to include. Default: the latest.")
     private @Nullable Long toVersion;
 
+    @Option(
+            names = "--delete-columns",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "Reads only these columns of deleted rows, such as a key. The others are null. Default: all.")
+    private List<String> deleteColumns = new ArrayList<>();
+
     @Mixin
     private ExportOptions output = new ExportOptions();
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
         Database database = client.getDatabase(target.database);
-        TableChanges changes = toVersion == null
+        TableChanges allChanges = toVersion == null
                 ? TableChanges.open(database, target.table, fromVersion)
                 : TableChanges.open(database, target.table, fromVersion, toVersion);
+        TableChanges changes = deleteColumns.isEmpty() ? allChanges : allChanges.withDeleteColumns(deleteColumns);
         Fields versions = new Fields().add("from_version", fromVersion).add("to_version", changes.getToVersion());
         if (output.isRequested()) {
             Optional<Path> file = output.writeOutput(

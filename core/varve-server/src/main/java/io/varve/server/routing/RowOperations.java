@@ -2,9 +2,9 @@ package io.varve.server.routing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.varve.engine.flow.FlowControl;
-import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.TenantTask;
@@ -12,8 +12,7 @@ import io.varve.protocol.BlockCodec;
 import io.varve.protocol.EpochPositions;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestValidator;
-import io.varve.protocol.runtime.WorkMeter;
-import io.varve.protocol.v1.BlockContent;
+import io.varve.protocol.v1.BlockSelection;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.EncodeRows;
 import io.varve.protocol.v1.EncodedRows;
@@ -27,7 +26,9 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RowPage;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TableDescriptor;
+import io.varve.table.PageReader;
 import io.varve.table.RowCodec;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -74,29 +75,26 @@ record RowOperations(FlowControl flowControl) {
             return listSelectedBlocks(task, request, blockReader);
         }
         ReadRows read = request.getReadRows();
-        String action = "read block " + read.getBlockId() + " of table '" + read.getTable() + "'";
-        if (read.getBlockId() == 0) {
-            return runConversion(task, action, () -> wrapPage(RowCodec.describeColumns(read.getTableMetadata())));
+        List<BlockSelection> blocks;
+        try {
+            blocks = PageReader.listBlocks(read);
+        } catch (IllegalArgumentException e) {
+            return ErrorResponses.rejectRequest(e);
         }
-        Request blockRead = request.toBuilder()
-                .setReadBlock(ReadBlock.newBuilder()
-                        .setVersion(read.getVersion())
-                        .setTable(read.getTable())
-                        .setBlockId(read.getBlockId())
-                        .setAcceptsSections(true)
-                        .setAcceptsDeletionVectors(true))
-                .build();
-        if (!read.hasHead()) {
-            return readWholeBlock(task, action, request, blockReader.apply(blockRead));
+        if (blocks.isEmpty()) {
+            return runConversion(
+                    task,
+                    "read the schema of table '" + read.getTable() + "'",
+                    () -> wrapPage(RowCodec.describeColumns(read.getTableMetadata())));
         }
-        MemoryPool.Reservation reservation =
-                flowControl.memoryPool().newReservation(Stage.REQUESTS, request.getDatabase());
-        return new RangeReader(task, reservation, blockRead, blockReader)
-                .readRows(read)
+        List<BlockSelection> wholeBlocks =
+                Lists.transform(blocks, block -> block.toBuilder().clearHead().build());
+        return readPage(task, request, blocks, blockReader)
                 // Only the whole block tells whether the request or the object is wrong.
-                .thenCompose(response -> Failures.hasCode(response, FailureCode.INVALID_ARGUMENT)
-                        ? readWholeBlock(task, action, request, blockReader.apply(blockRead))
-                        : CompletableFuture.completedFuture(response));
+                .thenCompose(response ->
+                        Failures.hasCode(response, FailureCode.INVALID_ARGUMENT) && !wholeBlocks.equals(blocks)
+                                ? readPage(task, request, wholeBlocks, blockReader)
+                                : CompletableFuture.completedFuture(response));
     }
 
     private static CompletableFuture<Response> listSelectedBlocks(
@@ -117,35 +115,36 @@ record RowOperations(FlowControl flowControl) {
                                         .build()));
     }
 
-    private CompletableFuture<Response> readWholeBlock(
-            TenantTask task, String action, Request request, CompletableFuture<Response> blockRead) {
-        return blockRead.thenCompose(response -> response.hasFailure()
-                ? CompletableFuture.completedFuture(response)
-                : decodeBlock(task, action, request, response.getBlockContent())
-                        .thenApply(page -> EpochPositions.copyPosition(response, page)));
+    private CompletableFuture<Response> readPage(
+            TenantTask task,
+            Request request,
+            List<BlockSelection> blocks,
+            Function<Request, CompletableFuture<Response>> blockReader) {
+        ReadRows read = request.getReadRows();
+        List<NodeBlockSource> sources = blocks.stream()
+                .map(block -> new NodeBlockSource(
+                        task,
+                        flowControl.memoryPool().newReservation(Stage.REQUESTS, request.getDatabase()),
+                        request.toBuilder()
+                                .setReadBlock(ReadBlock.newBuilder()
+                                        .setVersion(read.getVersion())
+                                        .setTable(read.getTable())
+                                        .setBlockId(block.getBlockId())
+                                        .setAcceptsSections(true)
+                                        .setAcceptsDeletionVectors(true))
+                                .build(),
+                        blockReader))
+                .toList();
+        return PageReader.readPage(read, blocks, sources)
+                .thenApply(page -> EpochPositions.copyPosition(sources.get(0).getFirstResponse(), wrapPage(page)))
+                .whenComplete((response, error) -> sources.forEach(NodeBlockSource::releaseMemory))
+                .exceptionallyCompose(ErrorResponses::rejectIfInvalid)
+                .exceptionally(ErrorResponses::describeError);
     }
 
     /** Returns the commit that {@code commit_rows} stands for, or throws {@link IllegalArgumentException}. */
     static Request convertCommit(Request request) {
         return describeFailure(APPEND_ACTION, () -> buildCommit(request));
-    }
-
-    /** The stored block stays on the heap while its turns wait. */
-    private CompletableFuture<Response> decodeBlock(
-            TenantTask task, String action, Request request, BlockContent stored) {
-        MemoryPool.Reservation reservation =
-                flowControl.memoryPool().newReservation(Stage.REQUESTS, request.getDatabase());
-        if (!reservation.tryResize(stored.getData().size())) {
-            return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
-        }
-        return runConversion(task, action, () -> {
-                    WorkMeter.reserveBytes(stored.getBlock().getUncompressedSize());
-                    return wrapPage(RowCodec.decodeRows(
-                            request.getReadRows(),
-                            BlockCodec.decompressBlock(stored),
-                            stored.getBlock().getDeletionVector()));
-                })
-                .whenComplete((response, error) -> reservation.release());
     }
 
     private static CompletableFuture<Response> runConversion(

@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
@@ -29,10 +30,12 @@ import org.duckdb.NativeVector;
 final class VectorCopier {
     private static final int STRING_BYTES = 16;
     private static final int MAX_INLINE_STRING_BYTES = 12;
+    private static final long[] PREFIX_MASKS = createMasks(0, Integer.BYTES);
+    private static final long[] SUFFIX_MASKS = createMasks(Integer.BYTES, Long.BYTES);
 
     // Reused, because new arrays for every vector were two thirds of a scan's allocation.
     private byte[] text = {};
-    private byte[] inlineStrings = {};
+    private long[] inlineStrings = {};
     private int[] offsets = {};
     private long[] lengths = {};
 
@@ -155,12 +158,17 @@ final class VectorCopier {
     private static void copyShortDecimals(ByteBuffer input, int precision, int count, NativeVector target) {
         int width = precision > 9 ? Long.BYTES : precision > 4 ? Integer.BYTES : Short.BYTES;
         ByteBuffer output = target.getValues((long) width * count);
-        for (int row = 0; row < count; row++) {
-            long unscaled = input.getLong(row * DecimalVector.TYPE_WIDTH);
-            switch (width) {
-                case Long.BYTES -> output.putLong(unscaled);
-                case Integer.BYTES -> output.putInt((int) unscaled);
-                default -> output.putShort((short) unscaled);
+        if (width == Long.BYTES) {
+            for (int row = 0; row < count; row++) {
+                output.putLong(Long.BYTES * row, input.getLong(row * DecimalVector.TYPE_WIDTH));
+            }
+        } else if (width == Integer.BYTES) {
+            for (int row = 0; row < count; row++) {
+                output.putInt(Integer.BYTES * row, input.getInt(row * DecimalVector.TYPE_WIDTH));
+            }
+        } else {
+            for (int row = 0; row < count; row++) {
+                output.putShort(Short.BYTES * row, input.getShort(row * DecimalVector.TYPE_WIDTH));
             }
         }
     }
@@ -169,6 +177,7 @@ final class VectorCopier {
         if (lengths.length != count) {
             offsets = new int[count + 1];
             lengths = new long[count];
+            inlineStrings = new long[2 * count];
         }
         source.getOffsetBuffer()
                 .nioBuffer(4L * start, 4 * offsets.length)
@@ -176,12 +185,13 @@ final class VectorCopier {
                 .asIntBuffer()
                 .get(offsets);
         int textBytes = offsets[count] - offsets[0];
-        text = Bytes.ensureCapacity(text, textBytes, textBytes / 8);
+        text = Bytes.ensureCapacity(text, textBytes + STRING_BYTES, textBytes / 8);
         source.getDataBuffer().getBytes(offsets[0], text, 0, textBytes);
-        long maxLength = 0;
+        int maxLength = 0;
         for (int row = 0; row < count; row++) {
-            lengths[row] = (long) offsets[row + 1] - offsets[row];
-            maxLength = Math.max(maxLength, lengths[row]);
+            int length = offsets[row + 1] - offsets[row];
+            lengths[row] = length;
+            maxLength = Math.max(maxLength, length);
         }
         if (maxLength <= MAX_INLINE_STRING_BYTES) {
             copyInlineStrings(target);
@@ -194,16 +204,23 @@ final class VectorCopier {
         }
     }
 
+    /** A short string is its length in 4 bytes, its own bytes, and zeros. */
     private void copyInlineStrings(NativeVector target) {
-        int size = lengths.length * STRING_BYTES;
-        inlineStrings = Bytes.ensureCapacity(inlineStrings, size, 0);
-        // DuckDB needs zeros after each string.
-        Arrays.fill(inlineStrings, 0, size, (byte) 0);
+        ByteBuffer input = ByteBuffer.wrap(text).order(ByteOrder.LITTLE_ENDIAN);
         for (int row = 0; row < lengths.length; row++) {
-            inlineStrings[row * STRING_BYTES] = (byte) lengths[row];
-            System.arraycopy(text, offsets[row] - offsets[0], inlineStrings, row * STRING_BYTES + Integer.BYTES, (int)
-                    lengths[row]);
+            int start = offsets[row] - offsets[0];
+            int length = (int) lengths[row];
+            inlineStrings[2 * row] = length | ((input.getInt(start) & PREFIX_MASKS[length]) << Integer.SIZE);
+            inlineStrings[2 * row + 1] = input.getLong(start + Integer.BYTES) & SUFFIX_MASKS[length];
         }
-        target.getValues(size).put(inlineStrings, 0, size);
+        target.getValues((long) lengths.length * STRING_BYTES).asLongBuffer().put(inlineStrings);
+    }
+
+    /** Returns, for each length of a short string, a mask of its bytes among the {@code size} from {@code offset} on. */
+    private static long[] createMasks(int offset, int size) {
+        return IntStream.rangeClosed(0, MAX_INLINE_STRING_BYTES)
+                .map(length -> Byte.SIZE * Math.min(size, length - offset))
+                .mapToLong(bitCount -> bitCount <= 0 ? 0 : -1L >>> (Long.SIZE - bitCount))
+                .toArray();
     }
 }

@@ -4,33 +4,31 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.ShedException;
 import io.varve.engine.flow.TenantTask;
-import io.varve.protocol.EpochPositions;
 import io.varve.protocol.Failures;
+import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.ReadRows;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.StoredRange;
-import io.varve.table.BlockAccess;
-import io.varve.table.RowCodec;
+import io.varve.table.PageReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Answers one {@code read_rows} from ranges of its block. The fetched bytes stay reserved until it ends. */
-final class RangeReader implements BlockAccess {
+/** Fetches one block for a {@code read_rows}. The fetched bytes stay reserved until {@link #releaseMemory}. */
+final class NodeBlockSource implements PageReader.Source {
     private final TenantTask task;
     private final MemoryPool.Reservation reservation;
     private final Request blockRead;
     private final Function<Request, CompletableFuture<Response>> blockReader;
 
-    // The fetches of one read follow each other.
+    // The fetches of one block follow each other.
     private volatile Response firstResponse = Response.getDefaultInstance();
     private long reservedBytes;
 
-    /** {@code blockReader} answers {@code blockRead} with ranges added. */
-    RangeReader(
+    /** {@code blockReader} answers {@code blockRead}, also with ranges added. */
+    NodeBlockSource(
             TenantTask task,
             MemoryPool.Reservation reservation,
             Request blockRead,
@@ -41,14 +39,22 @@ final class RangeReader implements BlockAccess {
         this.blockReader = blockReader;
     }
 
-    CompletableFuture<Response> readRows(ReadRows read) {
-        return RowCodec.fetchRows(
-                        read, this, () -> firstResponse.getBlockContent().getBlock())
-                .thenApply(page -> EpochPositions.copyPosition(
-                        firstResponse, Response.newBuilder().setRowPage(page).build()))
-                .whenComplete((response, error) -> reservation.release())
-                .exceptionallyCompose(ErrorResponses::rejectIfInvalid)
-                .exceptionally(ErrorResponses::describeError);
+    Response getFirstResponse() {
+        return firstResponse;
+    }
+
+    void releaseMemory() {
+        reservation.release();
+    }
+
+    @Override
+    public BlockDescriptor getDescriptor() {
+        return firstResponse.getBlockContent().getBlock();
+    }
+
+    @Override
+    public CompletableFuture<ByteString> fetchBlock() {
+        return fetchRanges(List.of());
     }
 
     @Override
@@ -61,7 +67,9 @@ final class RangeReader implements BlockAccess {
             }
             if (!firstResponse.hasBlockContent()) {
                 // Only the block's own head has been validated as a directory.
-                if (!ranges.equals(List.of(response.getBlockContent().getBlock().getHead()))) {
+                if (!ranges.isEmpty()
+                        && !ranges.equals(
+                                List.of(response.getBlockContent().getBlock().getHead()))) {
                     throw new ShedException(
                             Failures.newResponse(FailureCode.INVALID_ARGUMENT, "head is not that of the block"));
                 }
