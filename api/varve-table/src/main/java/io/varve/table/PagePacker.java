@@ -183,8 +183,13 @@ final class PagePacker {
         long maximum = Long.MIN_VALUE;
         for (long[] part : parts) {
             for (long value : part) {
-                minimum = Math.min(minimum, value);
-                maximum = Math.max(maximum, value);
+                // A predicted branch is faster here than Math.min, which waits for its previous result.
+                if (value < minimum) {
+                    minimum = value;
+                }
+                if (value > maximum) {
+                    maximum = value;
+                }
             }
         }
         return new Range(minimum, maximum);
@@ -199,8 +204,13 @@ final class PagePacker {
         for (long[] part : parts) {
             int end = Math.min(part.length, count);
             for (int index = start; index < end; index++) {
-                minimum = Math.min(minimum, part[index] - previous);
-                maximum = Math.max(maximum, part[index] - previous);
+                long delta = part[index] - previous;
+                if (delta < minimum) {
+                    minimum = delta;
+                }
+                if (delta > maximum) {
+                    maximum = delta;
+                }
                 previous = part[index];
             }
             count -= end;

@@ -86,7 +86,7 @@ final class IntegerCodec {
         return values;
     }
 
-    /** The inverse of {@link #readValues}. */
+    /** The inverse of {@link #readValues}. Single bytes are adjacent. */
     static void writeValues(long[] values, ByteBuffer buffer, int width, int stride) {
         if (stride == Long.BYTES) {
             buffer.asLongBuffer().put(values);
@@ -107,8 +107,11 @@ final class IntegerCodec {
                 buffer.putShort(start + index * stride, (short) values[index]);
             }
         } else {
+            byte[] bytes = buffer.array();
+            int offset = buffer.arrayOffset() + start;
+            Objects.checkFromIndexSize(start, values.length, buffer.limit());
             for (int index = 0; index < values.length; index++) {
-                buffer.put(start + index * stride, (byte) values[index]);
+                bytes[offset + index] = (byte) values[index];
             }
         }
     }

@@ -3,11 +3,14 @@ package io.varve.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.varve.protocol.SectionedFrame.FlatSection;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +36,46 @@ class SectionedFrameTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {BufferLayout.STRINGS, 1, 2, 4, 8, 16})
+    void decodesSelectedValues(int width) {
+        int decodedCount = 0;
+        for (int round = 0; round < 100; round++) {
+            long[] values = createValues(1 + random.nextInt(round % 5 == 0 ? 10_000 : 100));
+            byte[] content = writeValues(values, width);
+            BufferLayout bitmap = new BufferLayout(0, BufferLayout.OPAQUE, 0);
+            BufferLayout layout = new BufferLayout(content.length, width, values.length);
+            ByteString frame =
+                    ByteString.copyFrom(SectionedFrame.encodeContent(content, List.of(List.of(bitmap, layout))));
+            SectionedFrame.Section section =
+                    new SectionedFrame(frame).getSections().get(0);
+            ByteString stored = frame.substring(section.offset());
+            int step = 1 + random.nextInt(20);
+            int[] indexes = IntStream.range(0, values.length)
+                    .filter(index -> index == values.length - 1 || random.nextInt(step) == 0)
+                    .toArray();
+
+            Optional<FlatSection> decoded = SectionedFrame.decodeValues(section, stored, bitmap, layout, indexes);
+
+            if (decoded.isPresent()) {
+                decodedCount++;
+                ByteString actual = ByteString.EMPTY;
+                for (ByteBuffer buffer : decoded.get().values().toBuffers()) {
+                    actual = actual.concat(
+                            ByteString.copyFrom(Arrays.copyOf(buffer.array(), (buffer.limit() + 7) & -8)));
+                }
+                long[] expected =
+                        Arrays.stream(indexes).mapToLong(index -> values[index]).toArray();
+                assertThat(actual.toByteArray()).isEqualTo(writeValues(expected, width));
+            }
+            BufferLayout otherLayout = new BufferLayout(content.length, width, values.length + 1);
+            assertThat(SectionedFrame.decodeValues(section, stored, bitmap, otherLayout, indexes))
+                    .isEmpty();
+        }
+        // Only a dictionary of wide values has no such form.
+        assertThat(decodedCount).isGreaterThanOrEqualTo(width == 16 ? 30 : 100);
     }
 
     /** Mixes constant, ascending, repeating and random values of any bit count. */
