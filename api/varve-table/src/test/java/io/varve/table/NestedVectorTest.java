@@ -114,12 +114,8 @@ class NestedVectorTest {
                 VectorSchemaRoot expected = parseRow(type, expectedText);
                 FieldVector actual = column.toField().createVector(allocator)) {
             byte[] content = encodeBlock(stored, "VARCHAR").content;
-            RowBlock.readColumn(
-                    StoredSchema.ofNewTable(TableSchema.of(column)),
-                    ArrowBlock.parseContent(content, content.length),
-                    column,
-                    actual,
-                    new BitSet());
+            new DecodedBlock(ArrowBlock.parseContent(content, content.length))
+                    .readColumn(StoredSchema.ofNewTable(TableSchema.of(column)), column, actual, new BitSet());
             actual.setValueCount(1);
             assertThat(actual.getObject(0)).isEqualTo(expected.getVector(0).getObject(0));
         }
