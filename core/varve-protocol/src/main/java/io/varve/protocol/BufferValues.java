@@ -59,8 +59,8 @@ public sealed interface BufferValues {
             for (long code : codes) {
                 size = Math.addExact(size, offsets[(int) code + 1] - offsets[(int) code]);
             }
-            ByteBuffer output = allocateBuffer(size);
-            return new Strings(output.array(), copyStrings(codes, output), null);
+            byte[] output = new byte[size];
+            return new Strings(output, copyStrings(codes, ByteBuffer.wrap(output)), null);
         }
 
         /** Appends the strings at {@code indexes} to {@code output}, and returns their offsets. It may overwrite the rest of {@code output}. */

@@ -63,8 +63,8 @@ class SectionedFrameTest {
                 decodedCount++;
                 ByteString actual = ByteString.EMPTY;
                 for (ByteBuffer buffer : decoded.get().values().toBuffers()) {
-                    actual = actual.concat(
-                            ByteString.copyFrom(Arrays.copyOf(buffer.array(), (buffer.limit() + 7) & -8)));
+                    actual = actual.concat(ByteString.copyFrom(
+                            Arrays.copyOf(ByteString.copyFrom(buffer).toByteArray(), (buffer.limit() + 7) & -8)));
                 }
                 long[] expected =
                         Arrays.stream(indexes).mapToLong(index -> values[index]).toArray();
