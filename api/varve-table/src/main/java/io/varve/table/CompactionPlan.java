@@ -95,7 +95,7 @@ record CompactionPlan(List<Group> groups, boolean hasRemainingBlocks) {
      * column, and full blocks that overlap in it are sorted together. It also applies the marks of the other small blocks, and of
      * heavily marked full ones. {@code maxBytes} limits the uncompressed size.
      */
-    static CompactionPlan planMerges(TableSnapshot base, int maxCount, long maxBytes) {
+    static CompactionPlan planMerges(TableSnapshot base, BlockWindow window, int maxCount, long maxBytes) {
         List<Column> sortKey = base.getStoredSchema().getSortKey();
         KeyDistribution.Sampler sampler = new KeyDistribution.Sampler();
         List<BlockInfo> smallBlocks = new ArrayList<>();
@@ -103,7 +103,7 @@ record CompactionPlan(List<Group> groups, boolean hasRemainingBlocks) {
         List<BlockInfo> markedBlocks = new ArrayList<>();
         long largeBlockCount = 0;
         Builder plan = new Builder(maxCount, maxBytes);
-        for (BlockInfo block : base.listBlocks(List.of())) {
+        for (BlockInfo block : window.listBlocks(base)) {
             // Isolated small blocks stay, and must not hide later ones. Large blocks lie between them.
             if (smallBlocks.size() >= maxCount + 2 * largeBlockCount) {
                 plan.hasRemainingBlocks = true;

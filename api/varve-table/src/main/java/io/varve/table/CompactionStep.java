@@ -14,9 +14,14 @@ public record CompactionStep(int removedBlockCount, int addedBlockCount, boolean
 
     /** Rewrites the first blocks that a compaction of {@code table} selects. It throws what {@link Table#compactBlocks} does. */
     public static CompactionStep runStep(Database database, String table, WriteOptions options) {
+        return runStep(database, table, options, BlockWindow.ofWholeTable());
+    }
+
+    static CompactionStep runStep(Database database, String table, WriteOptions options, BlockWindow window) {
         try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
             transaction.compactTables(List.of(table));
             transaction.getRewriter().limitCompaction(MAX_BLOCK_COUNT, MAX_UNCOMPRESSED_BYTES);
+            transaction.getRewriter().setMergeWindow(window);
             RewriteResult result = transaction.commit(options);
             return new CompactionStep(
                     result.removedBlockCount(),

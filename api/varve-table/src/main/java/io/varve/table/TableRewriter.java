@@ -71,6 +71,7 @@ final class TableRewriter {
 
     private int maxMergedBlockCount = Table.MAX_MERGED_BLOCKS;
     private long maxMergedBytes = Long.MAX_VALUE;
+    private BlockWindow mergeWindow = BlockWindow.ofWholeTable();
     private boolean hasRemainingBlocks;
     private boolean hasReadBlocks;
 
@@ -83,6 +84,10 @@ final class TableRewriter {
     void limitCompaction(int blockCount, long byteCount) {
         maxMergedBlockCount = blockCount;
         maxMergedBytes = byteCount;
+    }
+
+    void setMergeWindow(BlockWindow window) {
+        mergeWindow = window;
     }
 
     /** Returns whether a compaction left blocks that another one may merge. */
@@ -220,16 +225,13 @@ final class TableRewriter {
             return Optional.empty();
         }
         Set<Long> blockIds = plan.listBlocks().stream().map(BlockInfo::getId).collect(Collectors.toSet());
-        return Optional.of(Streams.stream(base.listBlocks(List.of()))
-                        .filter(block -> blockIds.contains(block.getId()))
-                        .limit(blockIds.size())
-                        .toList())
+        return Optional.of(Streams.stream(base.findBlocks(blockIds)).toList())
                 .filter(listed -> listed.size() == blockIds.size());
     }
 
     private List<BlockInfo> planCompaction(TableEdit edit, TableSnapshot base, int maxCount) {
         CompactionPlan plan = switch (requireNonNull(edit.getCompaction())) {
-            case SMALL_BLOCKS -> CompactionPlan.planMerges(base, maxCount, maxMergedBytes);
+            case SMALL_BLOCKS -> CompactionPlan.planMerges(base, mergeWindow, maxCount, maxMergedBytes);
             case DROPPED_COLUMNS -> CompactionPlan.ofBlocks(DroppedColumns.selectBlocks(base, maxCount));
             case MARKED_ROWS -> CompactionPlan.ofBlocks(MarkedRows.selectBlocks(base, maxCount));
             case SORT ->

@@ -1,5 +1,6 @@
 package io.varve.table;
 
+import io.varve.client.Listing;
 import com.google.common.collect.Iterables;
 import io.varve.client.BlockInfo;
 import io.varve.client.NotFoundException;
@@ -124,6 +125,14 @@ public final class TableSnapshot {
         return Iterables.filter(
                 snapshot.listBlocks(getName()),
                 block -> ranges.isEmpty() || bounds.mayOverlap(BlockStatistics.ofBlock(getName(), block)));
+    }
+
+    Listing<BlockInfo> listBlocksFrom(long minBlockId) {
+        return snapshot.listBlocksFrom(getName(), minBlockId);
+    }
+
+    Iterable<BlockInfo> findBlocks(Set<Long> blockIds) {
+        return snapshot.findBlocks(getName(), blockIds);
     }
 
     /** Reads {@code blocks}, which this version listed, in their order and in bounded memory. */

@@ -1,5 +1,7 @@
 package io.varve.server;
 
+import java.util.Set;
+import io.varve.table.CompactionCursor;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -76,6 +78,9 @@ final class AutoCompactor implements AutoCloseable {
     /** The databases whose last step the byte quota refused, with their state before it. They wait until that changes. */
     private final Map<String, QuotaState> refusedStates = new ConcurrentHashMap<>();
 
+    /** By database and table. A database runs one step at a time. */
+    private final Map<String, Map<String, CompactionCursor>> cursors = new ConcurrentHashMap<>();
+
     private @Nullable VarveClient client;
 
     AutoCompactor(Node node, FlowControl flowControl) {
@@ -101,6 +106,7 @@ final class AutoCompactor implements AutoCloseable {
                                 database.getUsage().getStoredBytes(),
                                 database.getUsage().getPolicy())));
         listedStates = states;
+        cursors.keySet().retainAll(states.keySet());
         refusedStates.entrySet().removeIf(refusal -> !refusal.getValue().equals(states.get(refusal.getKey())));
         queue.updateDatabases(databases.stream()
                 .filter(database -> !refusedStates.containsKey(database.getName()))
@@ -152,15 +158,17 @@ final class AutoCompactor implements AutoCloseable {
         QuotaState state = listedStates.get(pass.database);
         try {
             Database database = getClient().getDatabase(pass.database);
+            Map<String, CompactionCursor> tableCursors = cursors.computeIfAbsent(pass.database, name -> new HashMap<>());
             if (pass.remainingTables == null) {
                 pass.remainingTables = database.getSnapshot().listTables().stream()
                         .filter(table -> TableValidator.isTypedTable(ByteString.copyFrom(table.getMetadata())))
                         .map(TableInfo::getName)
                         .collect(Collectors.toCollection(ArrayDeque::new));
+                tableCursors.keySet().retainAll(Set.copyOf(pass.remainingTables));
             }
             String table = pass.remainingTables.poll();
             if (table != null) {
-                CompactionStep step = compactTable(database, table);
+                CompactionStep step = compactTable(database, table, tableCursors.computeIfAbsent(table, name -> new CompactionCursor()));
                 pass.recordStep(step);
                 if (step.hasMore()) {
                     pass.remainingTables.add(table);
@@ -185,11 +193,11 @@ final class AutoCompactor implements AutoCloseable {
     }
 
     /** A table that is invalid, dropped or too costly does not stop the database's other tables. */
-    private CompactionStep compactTable(Database database, String table) {
+    private CompactionStep compactTable(Database database, String table, CompactionCursor cursor) {
         try {
             return flowControl
                     .newTask(database.getName(), QueuedWork.Lane.BULK, STEP_TIMEOUT_NANOS)
-                    .runBlocking(() -> CompactionStep.runStep(database, table, OPTIONS));
+                    .runBlocking(() -> cursor.runStep(database, table, OPTIONS));
         } catch (TableException | ShedException | NotFoundException e) {
             if (!executor.isShutdown() && !(e instanceof NotFoundException)) {
                 LOGGER.warn(

@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
             HotWorkload.class,
             BlocksWorkload.class,
             SteadyWorkload.class,
+            SizesWorkload.class,
             PeakWorkload.class,
             FailoverWorkload.class,
             DisturbanceWorkload.class,

@@ -29,7 +29,7 @@ public final class BlockGenerator {
         this(ContentFormat.SPANS, maxStoredBytes, random);
     }
 
-    BlockGenerator(ContentFormat format, int maxStoredBytes, RandomGenerator random) {
+    public BlockGenerator(ContentFormat format, int maxStoredBytes, RandomGenerator random) {
         this.format = format;
         generatorId = random.nextLong();
         corpus = format.createCorpus(Math.max(4 << 20, format.corpusFactor * maxStoredBytes), random);
