@@ -1,5 +1,6 @@
 package io.varve.engine.block;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.SlotCopies;
@@ -35,6 +36,12 @@ public final class BlockStore {
     /** Releasing or checking one block reads the index entry of its object, which lists all of them. */
     private static final int MAX_BLOCKS_PER_OBJECT = 1000;
 
+    /** The store takes about as long to transfer this many bytes as to answer a small write. */
+    private static final int MIN_PART_BYTES = 1 << 20;
+
+    /** A commit waits for its slowest write, and each one is billed. */
+    private static final int MAX_PART_COUNT = 8;
+
     /** Transferring this many bytes costs less than another request. */
     private static final int MAX_GAP_BYTES = 16 << 10;
 
@@ -53,15 +60,21 @@ public final class BlockStore {
     public CompletableFuture<Request> uploadBlocks(int shard, long generation, Request request) {
         List<ByteString> blocks = new ArrayList<>();
         Request.Builder stripped = moveBlocks(request, blocks);
-        // Small blocks share an object to save store writes. Large ones upload in parallel.
+        // A large commit has a second write ahead of it, so its latency is worth parallel objects and read-backs. Other blocks
+        // share an object to save store writes (journal/upload-policy.md).
+        long byteCount = Requests.countBlockBytes(request);
+        boolean isLargeCommit = request.hasCommit() && byteCount > MIN_PART_BYTES;
+        int maxObjectBytes = isLargeCommit
+                ? (int) Longs.constrainToRange(byteCount / MAX_PART_COUNT, MIN_PART_BYTES, Limits.MAX_STORED_BLOCK_BYTES)
+                : Limits.MAX_STORED_BLOCK_BYTES;
         List<CompletableFuture<UploadedObject>> uploads =
-                splitBlocks(blocks, ByteString::size, Limits.MAX_STORED_BLOCK_BYTES).stream()
+                splitBlocks(blocks, ByteString::size, maxObjectBytes).stream()
                         .map(group -> writeObject(
                                 shard,
                                 generation,
                                 ShardLayout.getDataDirectory(generation),
                                 group,
-                                Priority.FOREGROUND))
+                                isLargeCommit ? Priority.CRITICAL_BULK : Priority.FOREGROUND))
                         .toList();
         return Futures.collectResults(uploads)
                 .thenApply(objects -> stripped.setInternal(
