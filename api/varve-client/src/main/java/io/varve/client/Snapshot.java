@@ -158,7 +158,10 @@ public final class Snapshot {
     /** Like {@link #listBlocks}, from the id {@code minBlockId} on. Ids start at 1. */
     public Listing<BlockInfo> listBlocksFrom(String table, long minBlockId) {
         return new Listing<>(PageSources.listBlocks(
-                database, newBlockQuery(table).setAfterBlockId(Math.max(1, minBlockId) - 1).build()));
+                database,
+                newBlockQuery(table)
+                        .setAfterBlockId(Math.max(1, minBlockId) - 1)
+                        .build()));
     }
 
     /** Returns the uncompressed, verified content of a block, or throws {@link NotFoundException}. */

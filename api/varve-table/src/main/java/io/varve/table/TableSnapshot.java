@@ -1,8 +1,8 @@
 package io.varve.table;
 
-import io.varve.client.Listing;
 import com.google.common.collect.Iterables;
 import io.varve.client.BlockInfo;
+import io.varve.client.Listing;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;

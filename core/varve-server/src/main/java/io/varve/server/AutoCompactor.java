@@ -1,7 +1,5 @@
 package io.varve.server;
 
-import java.util.Set;
-import io.varve.table.CompactionCursor;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -26,6 +24,7 @@ import io.varve.protocol.v1.PolicySettings;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.server.CompactionQueue.Continuation;
+import io.varve.table.CompactionCursor;
 import io.varve.table.CompactionStep;
 import io.varve.table.TableException;
 import io.varve.table.TableValidator;
@@ -36,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -158,7 +158,8 @@ final class AutoCompactor implements AutoCloseable {
         QuotaState state = listedStates.get(pass.database);
         try {
             Database database = getClient().getDatabase(pass.database);
-            Map<String, CompactionCursor> tableCursors = cursors.computeIfAbsent(pass.database, name -> new HashMap<>());
+            Map<String, CompactionCursor> tableCursors =
+                    cursors.computeIfAbsent(pass.database, name -> new HashMap<>());
             if (pass.remainingTables == null) {
                 pass.remainingTables = database.getSnapshot().listTables().stream()
                         .filter(table -> TableValidator.isTypedTable(ByteString.copyFrom(table.getMetadata())))
@@ -168,7 +169,8 @@ final class AutoCompactor implements AutoCloseable {
             }
             String table = pass.remainingTables.poll();
             if (table != null) {
-                CompactionStep step = compactTable(database, table, tableCursors.computeIfAbsent(table, name -> new CompactionCursor()));
+                CompactionStep step = compactTable(
+                        database, table, tableCursors.computeIfAbsent(table, name -> new CompactionCursor()));
                 pass.recordStep(step);
                 if (step.hasMore()) {
                     pass.remainingTables.add(table);

@@ -40,12 +40,14 @@ class RecentReadTest {
             byte[] block = new byte[random.nextInt(20_000, 200_000)];
             random.nextBytes(block);
             blocks.add(block);
-            results.add(cluster.environment.await(database.newCommit().addBlock(TABLE, block).commitAsync()));
+            results.add(cluster.environment.await(
+                    database.newCommit().addBlock(TABLE, block).commitAsync()));
         }
         cluster.runSeconds(40);
         Snapshot snapshot = cluster.environment.await(database.getSnapshotAsync());
         for (int index = 0; index < blockCount; index++) {
-            assertThat(cluster.environment.await(snapshot.readBlockAsync(TABLE, results.get(index).firstBlockId())))
+            assertThat(cluster.environment.await(
+                            snapshot.readBlockAsync(TABLE, results.get(index).firstBlockId())))
                     .isEqualTo(blocks.get(index));
         }
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.varve.client.BlockInfo;
 import io.varve.protocol.v1.Request;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,7 +46,8 @@ class CompactionCursorTest extends TransactionTestBase {
                         .filter(Request::hasListBlocks)
                         .map(request -> request.getListBlocks().getLimit())
                         .filter(limit -> limit != 1))
-                .hasSizeBetween(2, 3).containsOnly(WINDOW_BLOCK_COUNT);
+                .hasSizeBetween(2, 3)
+                .containsOnly(WINDOW_BLOCK_COUNT);
     }
 
     @Test
@@ -70,7 +70,9 @@ class CompactionCursorTest extends TransactionTestBase {
     }
 
     private void runPass() {
-        for (int stepCount = 0; cursor.runStep(observedDatabase, "t", WriteOptions.DEFAULT).hasMore(); stepCount++) {
+        for (int stepCount = 0;
+                cursor.runStep(observedDatabase, "t", WriteOptions.DEFAULT).hasMore();
+                stepCount++) {
             assertThat(stepCount).isLessThan(2 * FULL_BLOCK_COUNT);
         }
     }

@@ -60,22 +60,23 @@ public final class BlockStore {
     public CompletableFuture<Request> uploadBlocks(int shard, long generation, Request request) {
         List<ByteString> blocks = new ArrayList<>();
         Request.Builder stripped = moveBlocks(request, blocks);
-        // A large commit has a second write ahead of it, so its latency is worth parallel objects and read-backs. Other blocks
+        // A large commit has a second write ahead of it, so its latency is worth parallel objects and read-backs. Other
+        // blocks
         // share an object to save store writes (journal/upload-policy.md).
         long byteCount = Requests.countBlockBytes(request);
         boolean isLargeCommit = request.hasCommit() && byteCount > MIN_PART_BYTES;
         int maxObjectBytes = isLargeCommit
-                ? (int) Longs.constrainToRange(byteCount / MAX_PART_COUNT, MIN_PART_BYTES, Limits.MAX_STORED_BLOCK_BYTES)
+                ? (int) Longs.constrainToRange(
+                        byteCount / MAX_PART_COUNT, MIN_PART_BYTES, Limits.MAX_STORED_BLOCK_BYTES)
                 : Limits.MAX_STORED_BLOCK_BYTES;
-        List<CompletableFuture<UploadedObject>> uploads =
-                splitBlocks(blocks, ByteString::size, maxObjectBytes).stream()
-                        .map(group -> writeObject(
-                                shard,
-                                generation,
-                                ShardLayout.getDataDirectory(generation),
-                                group,
-                                isLargeCommit ? Priority.CRITICAL_BULK : Priority.FOREGROUND))
-                        .toList();
+        List<CompletableFuture<UploadedObject>> uploads = splitBlocks(blocks, ByteString::size, maxObjectBytes).stream()
+                .map(group -> writeObject(
+                        shard,
+                        generation,
+                        ShardLayout.getDataDirectory(generation),
+                        group,
+                        isLargeCommit ? Priority.CRITICAL_BULK : Priority.FOREGROUND))
+                .toList();
         return Futures.collectResults(uploads)
                 .thenApply(objects -> stripped.setInternal(
                                 request.getInternal().toBuilder().addAllUploads(objects))

@@ -103,7 +103,7 @@ final class GarbageScan {
                         ? hiddenCount++ >= maxWorkCount * HIDDEN_ENTRIES_PER_WORK
                         : workCount >= maxWorkCount || byteCount >= MAX_PAGE_BYTES) {
                     return new Page(
-                            garbage,
+                            removeOutdatedEntries(garbage),
                             redactedManifests,
                             blockingTables,
                             ByteString.copyFrom(new byte[] {(byte) index}).concat(key.substring(databaseKey.length)));
@@ -135,13 +135,30 @@ final class GarbageScan {
                 }
             }
         }
-        return new Page(garbage, redactedManifests, blockingTables, ByteString.EMPTY);
+        return new Page(removeOutdatedEntries(garbage), redactedManifests, blockingTables, ByteString.EMPTY);
     }
 
     /**
-     * The version before a removal has the block, so only a removal up to the horizon can leave garbage. An earlier value of a block
-     * that was restored and removed again lacks only the later removal, so it is needed whenever the current value is.
+     * R14: {@link IndexView#scanUpTo} can return a removal that was undone, if the block's real one is above the horizon. So only the
+     * current value of a key counts as garbage.
      */
+    private List<Entry> removeOutdatedEntries(List<Entry> garbage) {
+        Predicate<Entry> isRemoval = entry -> entry.descriptor() == DatabaseFamily.REMOVED_BLOCKS;
+        view.prefetchKeys(
+                Family.REMOVED_BLOCKS,
+                garbage.stream()
+                        .filter(isRemoval)
+                        .map(entry -> entry.key().toByteArray())
+                        .toList());
+        return garbage.stream()
+                .filter(entry -> !isRemoval.test(entry)
+                        || entry.value()
+                                .equals(view.get(
+                                        Family.REMOVED_BLOCKS, entry.key().toByteArray())))
+                .toList();
+    }
+
+    /** The version before a removal has the block, so only a removal up to the horizon can leave garbage. */
     private Cursor openCursor(DatabaseFamily descriptor, byte[] startKey) {
         byte[] endKey = Keys.getPrefixEnd(databaseKey);
         return descriptor == DatabaseFamily.REMOVED_BLOCKS && !database.getDropped()

@@ -36,8 +36,8 @@ public interface IndexView {
     Cursor scanAbove(Family family, byte[] fromInclusive, byte[] toExclusive, long version);
 
     /**
-     * Like {@link #scanAbove}, for the entries whose leading version is at most {@code version}. A key whose version was raised above
-     * {@code version} may appear with its earlier value. A deleted key never appears.
+     * Like {@link #scanAbove}, for the entries whose leading version is at most {@code version}. A key whose current version is
+     * higher may appear with any earlier value, even one that was deleted in between. A key that is now deleted never appears.
      */
     Cursor scanUpTo(Family family, byte[] fromInclusive, byte[] toExclusive, long version);
 

@@ -62,10 +62,13 @@ class SteadyStateTest {
             assertThat(period.transferredBytes()).isLessThan(first.transferredBytes() * 11 / 10);
         });
         assertThat(periods.get(PERIOD_COUNT - 1).indexBytes() - first.indexBytes())
-                .isLessThan((long) MAX_INDEX_BYTES_PER_COMMIT * COMMITS_PER_SECOND * PERIOD_SECONDS * (PERIOD_COUNT - 1));
+                .isLessThan(
+                        (long) MAX_INDEX_BYTES_PER_COMMIT * COMMITS_PER_SECOND * PERIOD_SECONDS * (PERIOD_COUNT - 1));
         for (int index = 0; index < DATABASE_COUNT; index++) {
             assertThat(leader.readTable(getName(index), versions[index]))
-                    .isEqualTo(liveBlocks.get(index).stream().map(LiveBlock::content).toList());
+                    .isEqualTo(liveBlocks.get(index).stream()
+                            .map(LiveBlock::content)
+                            .toList());
         }
     }
 
@@ -73,9 +76,12 @@ class SteadyStateTest {
         SetPolicy.Builder policy = SetPolicy.newBuilder()
                 .setDatabasePrefix("")
                 .setSettings(PolicySettings.newBuilder().setRetentionMs(RETENTION_SECONDS * 1000));
-        assertThat(leader.execute(fixture.newRequest().setSetPolicy(policy)).hasReceipt()).isTrue();
+        assertThat(leader.execute(fixture.newRequest().setSetPolicy(policy)).hasReceipt())
+                .isTrue();
         IntStream.range(0, DATABASE_COUNT).forEach(index -> {
-            leader.execute(fixture.newRequest().setDatabase(getName(index)).setCreateDatabase(CreateDatabase.getDefaultInstance()));
+            leader.execute(fixture.newRequest()
+                    .setDatabase(getName(index))
+                    .setCreateDatabase(CreateDatabase.getDefaultInstance()));
             liveBlocks.add(new ArrayDeque<>());
         });
     }
@@ -108,10 +114,13 @@ class SteadyStateTest {
         String content = HexFormat.of().formatHex(bytes);
         Request.Builder commit = fixture.newCommit(content).setDatabase(getName(index));
         if (blocks.size() > 2 * RETENTION_SECONDS / (index + 1)) {
-            commit.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(blocks.remove().id());
+            commit.getCommitBuilder()
+                    .getChangesBuilder(0)
+                    .addRemovedBlockIds(blocks.remove().id());
         }
         if (random.nextInt(4) == 0) {
-            commit.setIdempotencyKey(Long.toString(random.nextLong())).setLogPosition(leader.shard.getStatus().durablePosition());
+            commit.setIdempotencyKey(Long.toString(random.nextLong()))
+                    .setLogPosition(leader.shard.getStatus().durablePosition());
         }
         Response response = leader.execute(commit);
         assertThat(response.hasReceipt()).as("%s", response).isTrue();

@@ -62,7 +62,9 @@ public final class SizesScenario implements Scenario {
     @Override
     public long getStoredBytes() {
         return (commitCount + CALLER_COUNT * WARM_UP_COUNT)
-                * SHAPES.stream().mapToLong(shape -> (long) shape.blockCount() * shape.blockBytes()).sum();
+                * SHAPES.stream()
+                        .mapToLong(shape -> (long) shape.blockCount() * shape.blockBytes())
+                        .sum();
     }
 
     @Override
@@ -101,7 +103,8 @@ public final class SizesScenario implements Scenario {
     }
 
     private void timeCommit(Database database, Shape shape, Timings timings) {
-        List<byte[]> blocks = Stream.generate(() -> generator.createBlock(nextSequence.getAndIncrement(), shape.blockBytes()))
+        List<byte[]> blocks = Stream.generate(
+                        () -> generator.createBlock(nextSequence.getAndIncrement(), shape.blockBytes()))
                 .limit(shape.blockCount())
                 .toList();
         long startNanos = System.nanoTime();
@@ -113,7 +116,10 @@ public final class SizesScenario implements Scenario {
         long blockId = result.firstBlockId() + blocks.size() - 1;
         byte[] content = database.getSnapshot(result.version()).readBlock(LoadSpec.TABLE, blockId);
         timings.recordNanos(builtNanos - startNanos, committedNanos - builtNanos, System.nanoTime() - committedNanos);
-        checkState(Arrays.equals(content, blocks.get(blocks.size() - 1)), "Block %s has other content than its commit", blockId);
+        checkState(
+                Arrays.equals(content, blocks.get(blocks.size() - 1)),
+                "Block %s has other content than its commit",
+                blockId);
     }
 
     private static final class Timings {
