@@ -200,6 +200,7 @@ public final class RequestDigests {
                     .clearWitnessedPositions()
                     .clearInternal()
                     .clearTimeoutMs()
+                    .clearIncludeTiming()
                     .clearJob()
                     .build()
                     .toByteArray());

@@ -39,7 +39,7 @@ final class CommitTimer {
 
     /** {@code segment} is the last durable one. If it was confirmed before the decision, the decision waited for no write. */
     MutationTiming describeStages(Request request, @Nullable SegmentTimes segment, long endNanos) {
-        SegmentTimes own = segment == null || segment.confirmedNanos() - decisionNanos < 0
+        SegmentTimes own = segment == null || segment.confirmedNanos() - decisionNanos <= 0
                 ? new SegmentTimes(decisionNanos, decisionNanos, decisionNanos)
                 : segment;
         // The writer's thread can start the segment before the shard has read its clock.

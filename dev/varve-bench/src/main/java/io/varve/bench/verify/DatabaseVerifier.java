@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that the versions of one database and the commits sent to it explain each other. */
 final class DatabaseVerifier {
-    /** The bytes of the newest version's block are read, and of every this many versions before it. */
-    private static final int SAMPLE_INTERVAL = 256;
+    /** The bytes of the newest version's block are read, and of earlier versions at least this far apart. */
+    private static final int MIN_SAMPLE_INTERVAL = 256;
+
+    /** A sample costs as much as the check of a thousand versions, and all machines wait for the busiest database. */
+    private static final int MAX_SAMPLE_COUNT = 128;
 
     private final Verification verification;
     private final Traffic traffic;
@@ -106,6 +109,7 @@ final class DatabaseVerifier {
     }
 
     private void verifyHistory(Database database, long baseVersion, long headVersion, BooleanSupplier hasRetention) {
+        long sampleInterval = Math.max(MIN_SAMPLE_INTERVAL, (headVersion - baseVersion) / MAX_SAMPLE_COUNT);
         long expectedVersion = baseVersion + 1;
         for (VersionInfo manifest : database.listHistoryFrom(baseVersion + 1)) {
             long version = manifest.version();
@@ -117,7 +121,7 @@ final class DatabaseVerifier {
             if (version != expectedVersion || version > headVersion) {
                 break;
             }
-            verifyVersion(database, manifest, (headVersion - version) % SAMPLE_INTERVAL == 0);
+            verifyVersion(database, manifest, (headVersion - version) % sampleInterval == 0);
             verification.versionCount.increment();
             expectedVersion++;
         }

@@ -9,8 +9,10 @@ import io.varve.client.VarveClient;
 import io.varve.client.VarveException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,9 +27,13 @@ public final class Verification {
     private static final int THREAD_COUNT = 64;
     private static final int MAX_MESSAGE_COUNT = 20;
 
+    /** One damaged database must not hide the others. */
+    private static final int MAX_MESSAGE_COUNT_PER_DATABASE = 5;
+
     private final Queue<String> messages = new ConcurrentLinkedQueue<>();
     private final ExecutorService sampleExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
     private final Queue<CompletableFuture<Void>> samples = new ConcurrentLinkedQueue<>();
+    private final Map<String, Integer> violationCountsByDatabase = new ConcurrentHashMap<>();
     private final AtomicLong violationCount = new AtomicLong();
     final LongAdder versionCount = new LongAdder();
     final LongAdder unattributedVersionCount = new LongAdder();
@@ -180,7 +186,9 @@ public final class Verification {
     }
 
     void addViolation(String database, String message) {
-        if (violationCount.incrementAndGet() <= MAX_MESSAGE_COUNT) {
+        violationCount.incrementAndGet();
+        if (violationCountsByDatabase.merge(database, 1, Integer::sum) <= MAX_MESSAGE_COUNT_PER_DATABASE
+                && messages.size() < MAX_MESSAGE_COUNT) {
             messages.add("Database " + database + ": " + message);
         }
     }
