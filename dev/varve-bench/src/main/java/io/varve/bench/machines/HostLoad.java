@@ -87,7 +87,11 @@ final class HostLoad {
             NodeMeter meter = new NodeMeter(node, findHttpAddress(status));
             report.addMeter(meter);
             report.switchStage(Stage.CREATE_DATABASES);
-            load = measureLoad(describeEndpoints(status), node, client, runId);
+            String endpoints = describeEndpoints(status);
+            // Beyond loopback, a mutation must name its cluster.
+            try (VarveClient boundClient = connectClient(endpoints)) {
+                load = measureLoad(endpoints, node, boundClient, runId);
+            }
             report.removeMeter(meter);
             report.switchStage(null);
             report.recordLogs(processes.getLogDirectory());
