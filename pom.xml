@@ -395,6 +395,12 @@
         <module>connectors/trino</module>
       </modules>
     </profile>
+    <profile>
+      <id>spark</id>
+      <modules>
+        <module>connectors/spark</module>
+      </modules>
+    </profile>
     <!-- Tests tagged "slow" run only if -Dtest selects them, or with -DexcludedGroups= as in .ci/run. -->
     <profile>
       <id>exclude-slow-tests</id>

@@ -35,8 +35,13 @@ public final class AppendPartWriter implements AutoCloseable {
                 block -> transaction.stageImmutableBlock(table, block.content, block.metadata, block.getCompressor()));
     }
 
+    /** Returns empty vectors of the source schema for {@link #writeRows}. The caller closes them before this writer. */
+    public VectorSchemaRoot createRows() {
+        return VectorSchemaRoot.create(sourceSchema.toArrowSchema(), allocator);
+    }
+
     /**
-     * Converts and copies {@code rows}, which must have the {@linkplain AppendPlan#getSourceSchema source schema}.
+     * Converts and copies {@code rows}, which must be a result of {@link #createRows}.
      *
      * @throws TableException if a column's type cannot hold one of its values exactly. It names the column
      */

@@ -44,17 +44,12 @@ public final class AppendPlan implements Serializable {
                 .toList();
     }
 
-    /** Returns the schema of the rows that a writer takes. */
-    public TableSchema getSourceSchema() {
-        return new TableSchema(mapColumns(column -> new Column(column.name(), new ColumnType(column.sourceType()))));
-    }
-
     /** Starts a part. {@code writerId} must not be zero, and must differ from that of every other attempt of any task. */
     public AppendPartWriter newWriter(VarveClient client, long writerId) {
         return new AppendPartWriter(
                 new TransactionWriter(client.getDatabase(database), transaction, writerId),
                 table,
-                getSourceSchema(),
+                new TableSchema(mapColumns(column -> new Column(column.name(), new ColumnType(column.sourceType())))),
                 new TableSchema(mapColumns(column -> new Column(column.name(), new ColumnType(column.storedType())))),
                 mapColumns(column -> new Column(column.storedName(), new ColumnType(column.storedType()))),
                 hashesRows);

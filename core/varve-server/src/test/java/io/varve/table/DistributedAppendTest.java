@@ -8,8 +8,6 @@ import io.varve.client.CommitResult;
 import io.varve.client.OffsetConflictException;
 import io.varve.client.RejectedException;
 import java.util.List;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
@@ -104,8 +102,7 @@ class DistributedAppendTest extends TransactionTestBase {
 
     private AppendPart writePart(DistributedAppend append, long writerId, int startId, int endId) {
         try (AppendPartWriter writer = append.getPlan().newWriter(client, writerId);
-                BufferAllocator allocator = new RootAllocator();
-                VectorSchemaRoot rows = VectorSchemaRoot.create(SCHEMA.toArrowSchema(), allocator)) {
+                VectorSchemaRoot rows = writer.createRows()) {
             for (int id = startId; id < endId; id++) {
                 ((BigIntVector) rows.getVector(0)).setSafe(id - startId, id);
                 ((BigIntVector) rows.getVector(1)).setSafe(id - startId, 1);
