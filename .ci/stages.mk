@@ -5,6 +5,9 @@ PYTHON_TOOLS := $(CURDIR)/target/ci-python
 # The newest version for which conda-forge has all of the package's dependencies. DuckDB has no later build there.
 NEWEST_PYTHON := 3.13
 NEWEST_PYTHON_TOOLS := $(PYTHON_TOOLS)-$(NEWEST_PYTHON)
+SPARK_TOOLS := $(CURDIR)/target/ci-spark
+export SPARK_HOME := $(SPARK_TOOLS)/lib/python3.12/site-packages/pyspark
+export PYSPARK_PYTHON := $(SPARK_TOOLS)/bin/python
 export PATH := $(PATH):$(TOOLS)/bin:$(TOOLS)/node_modules/.bin
 # Several Maven processes download into one repository.
 export MAVEN_ARGS := --batch-mode --no-transfer-progress -Daether.syncContext.named.factory=file-lock \
@@ -45,7 +48,7 @@ PRIVATE_MAVEN := ./mvnw -Dquick -Dmaven.repo.local=$(SCRATCH_DIRECTORY)/reposito
 TEST_MODULE := cd $(SCRATCH_DIRECTORY)/slow; $(PRIVATE_MAVEN) surefire:test --projects
 
 # The connectors are outside the default build, and each has one stage for its static checks and all of its tests.
-CONNECTOR_STAGES :=
+CONNECTOR_STAGES := spark
 MODULES := $(filter-out connectors/%,$(patsubst %/src/test,%,$(wildcard */*/src/test)))
 LONGEST_MODULES := dev/varve-tools apps/varve-cli dev/varve-verify api/varve-sql core/varve-server core/varve-engine dev/varve-bench examples/kafka
 MODULE_NAMES := $(notdir $(LONGEST_MODULES) $(filter-out $(LONGEST_MODULES),$(MODULES)))
@@ -55,7 +58,7 @@ RELEASE_STAGES := $(addprefix previous-release-,0.4.0 0.3.0 0.2.0 0.1.0)
 MODEL_STAGES := $(patsubst dev/models/%.pml,model-%,$(wildcard dev/models/*.pml))
 
 QUICK_SETUP_STAGES := build tools python-tools
-ALL_SETUP_STAGES := $(QUICK_SETUP_STAGES) newest-python-tools $(RELEASE_STAGES)
+ALL_SETUP_STAGES := $(QUICK_SETUP_STAGES) newest-python-tools spark-tools $(RELEASE_STAGES)
 QUICK_STAGES := python-tests rule-mutations $(DEFAULT_STAGES) python-checks
 ALL_STAGES := release cpu-bound-tests python-tests newest-python-tests $(CONNECTOR_STAGES) rule-mutations $(MODEL_STAGES) $(SLOW_STAGES) python-checks
 
@@ -85,6 +88,9 @@ python-tools: tools
 newest-python-tools: python-tools
 	$(RUN) 'test -x $(NEWEST_PYTHON_TOOLS)/bin/pytest || $(CREATE_ENVIRONMENT) $(NEWEST_PYTHON_TOOLS) python=$(NEWEST_PYTHON) pip setuptools \
 	    pytest=9 grpcio=1.78 protobuf=6 pyarrow=24 python-duckdb=1.5 python-xxhash pandas=3 polars=1 anyio=4'
+
+spark-tools: newest-python-tools
+	$(RUN) 'test -x $(SPARK_HOME)/bin/spark-submit || $(CREATE_ENVIRONMENT) $(SPARK_TOOLS) python=3.12 pyspark=4.1'
 
 $(RELEASE_STAGES): previous-release-%:
 	$(RUN) '.ci/build-previous-release $*'
@@ -140,5 +146,8 @@ python-tests: python-tools
 newest-python-tests: newest-python-tools
 	$(RUN) 'cd python; VARVE_TEST_BASE_PORT=11610 flock --close /tmp/varve-ci-$@.lock $(NEWEST_PYTHON_TOOLS)/bin/pytest --quiet -p no:cacheprovider'
 
-release: tools $(firstword $(RELEASE_STAGES))
+spark: spark-tools build
+	$(RUN) 'cd $(SCRATCH_DIRECTORY)/slow; $(filter-out -Dquick,$(PRIVATE_MAVEN)) -Pspark --projects connectors/spark verify'
+
+release: tools spark-tools $(firstword $(RELEASE_STAGES))
 	$(RUN) '$(call ENTER_COPY,release); flock --close /tmp/varve-ci-$@.lock .ci/check-release'
