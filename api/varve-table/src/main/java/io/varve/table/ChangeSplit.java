@@ -71,7 +71,8 @@ public final class ChangeSplit implements Serializable {
                     Lists.transform(group.blocks(), changed -> BlockInfo.fromDescriptor(changed.block()))
                             .iterator(),
                     KeyMatcher.ALL_ROWS,
-                    fetchedBytes);
+                    fetchedBytes,
+                    /* decompressesAhead= */ false);
             return Streams.zip(group.blocks().stream(), Streams.stream(scan), ChangedBlock::selectRows)
                     .iterator();
         }));
