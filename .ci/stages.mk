@@ -147,7 +147,10 @@ newest-python-tests: newest-python-tools
 	$(RUN) 'cd python; VARVE_TEST_BASE_PORT=11610 flock --close /tmp/varve-ci-$@.lock $(NEWEST_PYTHON_TOOLS)/bin/pytest --quiet -p no:cacheprovider'
 
 spark: spark-tools build
-	$(RUN) 'cd $(SCRATCH_DIRECTORY)/slow; $(filter-out -Dquick,$(PRIVATE_MAVEN)) -Pspark --projects connectors/spark verify'
+	$(RUN) 'cd $(SCRATCH_DIRECTORY)/slow; for command in "format --check" check; do \
+	    $(TOOLS)/bin/ruff $$command --no-cache --config examples/python/ruff.toml connectors/spark; done; \
+	    $(TOOLS)/bin/mypy --strict --cache-dir=/dev/null --python-version 3.12 --python-executable $(PYSPARK_PYTHON) connectors/spark; \
+	    $(filter-out -Dquick,$(PRIVATE_MAVEN)) -Pspark --projects connectors/spark verify'
 
 release: tools spark-tools $(firstword $(RELEASE_STAGES))
 	$(RUN) '$(call ENTER_COPY,release); flock --close /tmp/varve-ci-$@.lock .ci/check-release'

@@ -7,14 +7,13 @@ import com.google.protobuf.ByteString;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.NotFoundException;
-import io.varve.client.Snapshot;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.table.ChangeSplit.BlockGroup;
 import io.varve.table.ChangeSplit.ChangedBlock;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * Divides {@link TableChanges} into splits for parallel workers. All splits have the columns of one version of the table, because the
@@ -71,15 +70,19 @@ public final class ChangeSplitPlanner {
             throw e;
         }
         checkColumns(TableSnapshot.open(database.getSnapshot(toVersion), table.getName()));
-        Map<Long, Snapshot> snapshotsByBlockId = new HashMap<>();
-        changes.omitContents(snapshotsByBlockId);
+        NavigableSet<Long> removingVersions = new TreeSet<>(changes.listRemovingVersions());
+        removingVersions.add(toVersion + 1);
         List<LocatedChange> located = new ArrayList<>();
-        for (ChangedRows changed : changes) {
+        for (ChangedRows changed : changes.withoutValues()) {
             BlockInfo block = changed.rows().getInfo();
             boolean hasAllRows = changed.rows().getRowCount()
                     == BlockStatistics.ofBlock(table.getName(), block).rowCount();
+            // Consecutive appends share the last version before a removal, and so one scan.
+            long endVersion = changed.kind() == ChangedRows.Kind.DELETE
+                    ? changed.version()
+                    : requireNonNull(removingVersions.higher(changed.version()));
             located.add(new LocatedChange(
-                    requireNonNull(snapshotsByBlockId.get(block.getId())).getVersion(),
+                    endVersion - 1,
                     new ChangedBlock(
                             changed.version(),
                             changed.kind(),

@@ -122,6 +122,12 @@ public final class TableChanges implements Iterable<ChangedRows> {
         return new TableChanges(database, fromVersion, last, history, List.of(), List.of());
     }
 
+    /** Returns the versions that removed or marked a block. */
+    List<Long> listRemovingVersions() {
+        return List.copyOf(
+                Maps.filterValues(history, change -> !isAppend(change)).keySet());
+    }
+
     public long getFromVersion() {
         return fromVersion;
     }
