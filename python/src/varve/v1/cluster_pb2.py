@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from varve.v1 import activity_pb2 as varve_dot_v1_dot_activity__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16varve/v1/cluster.proto\x12\x08varve.v1\x1a\x17varve/v1/activity.proto\"|\n\x10GetClusterStatus\x12%\n\x06\x66ilter\x18\x01 \x01(\x0b\x32\x15.varve.v1.ShardFilter\x12*\n\x08\x61\x63tivity\x18\x0f \x01(\x0b\x32\x18.varve.v1.ActivityFilter\x12\x15\n\x0cwrite_record\x18\x82\x01 \x01(\x08\"\x1d\n\x0bShardFilter\x12\x0e\n\x06shards\x18\x01 \x03(\r\"\xfa\x01\n\x11\x43lusterDescriptor\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\'\n\x05nodes\x18\x02 \x03(\x0b\x32\x18.varve.v1.NodeDescriptor\x12)\n\x06shards\x18\x03 \x03(\x0b\x32\x19.varve.v1.ShardDescriptor\x12\x14\n\x0cresponder_id\x18\x04 \x01(\t\x12\x10\n\x08\x66iltered\x18\x05 \x01(\x08\x12\x11\n\tstore_uri\x18\x0e \x01(\t\x12(\n\x08\x61\x63tivity\x18\x0f \x01(\x0b\x32\x16.varve.v1.NodeActivity\x12\x18\n\x0frecord_sequence\x18\x82\x01 \x01(\x04\"r\n\x0eNodeDescriptor\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t\x12\x14\n\x0chttp_address\x18\x03 \x01(\t\x12\x0b\n\x03pid\x18\x04 \x01(\x03\x12\x18\n\x10protocol_version\x18( \x01(\rJ\x06\x08\x82\x01\x10\x83\x01\"M\n\x0cNodeIdentity\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\x0f\n\x07node_id\x18\x03 \x01(\t\x12\x12\n\nis_learned\x18\x32 \x01(\x08J\x04\x08\x02\x10\x03\"\xa0\x01\n\x0fShardDescriptor\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x11\n\tleader_id\x18\x02 \x01(\t\x12\x16\n\x0eleader_address\x18\x03 \x01(\t\x12\r\n\x05\x65poch\x18\x04 \x01(\x04\x12\x17\n\x0fstandby_address\x18\x05 \x01(\t\x12\x1b\n\x13preferred_leader_id\x18\x0f \x01(\tJ\x06\x08\x82\x01\x10\x83\x01J\x06\x08\x83\x01\x10\x84\x01\x42&\n\x14io.varve.protocol.v1B\x0c\x43lusterProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16varve/v1/cluster.proto\x12\x08varve.v1\x1a\x17varve/v1/activity.proto\"|\n\x10GetClusterStatus\x12%\n\x06\x66ilter\x18\x01 \x01(\x0b\x32\x15.varve.v1.ShardFilter\x12*\n\x08\x61\x63tivity\x18\x0f \x01(\x0b\x32\x18.varve.v1.ActivityFilter\x12\x15\n\x0cwrite_record\x18\x82\x01 \x01(\x08\"\x1d\n\x0bShardFilter\x12\x0e\n\x06shards\x18\x01 \x03(\r\"\x93\x02\n\x11\x43lusterDescriptor\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\'\n\x05nodes\x18\x02 \x03(\x0b\x32\x18.varve.v1.NodeDescriptor\x12)\n\x06shards\x18\x03 \x03(\x0b\x32\x19.varve.v1.ShardDescriptor\x12\x14\n\x0cresponder_id\x18\x04 \x01(\t\x12\x10\n\x08\x66iltered\x18\x05 \x01(\x08\x12\x11\n\tstore_uri\x18\x0e \x01(\t\x12(\n\x08\x61\x63tivity\x18\x0f \x01(\x0b\x32\x16.varve.v1.NodeActivity\x12\x18\n\x0frecord_sequence\x18\x82\x01 \x01(\x04\x12\x17\n\x0eprobe_delay_ms\x18\x98\x02 \x01(\r\"r\n\x0eNodeDescriptor\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t\x12\x14\n\x0chttp_address\x18\x03 \x01(\t\x12\x0b\n\x03pid\x18\x04 \x01(\x03\x12\x18\n\x10protocol_version\x18( \x01(\rJ\x06\x08\x82\x01\x10\x83\x01\"M\n\x0cNodeIdentity\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\x0f\n\x07node_id\x18\x03 \x01(\t\x12\x12\n\nis_learned\x18\x32 \x01(\x08J\x04\x08\x02\x10\x03\"\xa0\x01\n\x0fShardDescriptor\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x11\n\tleader_id\x18\x02 \x01(\t\x12\x16\n\x0eleader_address\x18\x03 \x01(\t\x12\r\n\x05\x65poch\x18\x04 \x01(\x04\x12\x17\n\x0fstandby_address\x18\x05 \x01(\t\x12\x1b\n\x13preferred_leader_id\x18\x0f \x01(\tJ\x06\x08\x82\x01\x10\x83\x01J\x06\x08\x83\x01\x10\x84\x01\x42&\n\x14io.varve.protocol.v1B\x0c\x43lusterProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -38,11 +38,11 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_SHARDFILTER']._serialized_start=187
   _globals['_SHARDFILTER']._serialized_end=216
   _globals['_CLUSTERDESCRIPTOR']._serialized_start=219
-  _globals['_CLUSTERDESCRIPTOR']._serialized_end=469
-  _globals['_NODEDESCRIPTOR']._serialized_start=471
-  _globals['_NODEDESCRIPTOR']._serialized_end=585
-  _globals['_NODEIDENTITY']._serialized_start=587
-  _globals['_NODEIDENTITY']._serialized_end=664
-  _globals['_SHARDDESCRIPTOR']._serialized_start=667
-  _globals['_SHARDDESCRIPTOR']._serialized_end=827
+  _globals['_CLUSTERDESCRIPTOR']._serialized_end=494
+  _globals['_NODEDESCRIPTOR']._serialized_start=496
+  _globals['_NODEDESCRIPTOR']._serialized_end=610
+  _globals['_NODEIDENTITY']._serialized_start=612
+  _globals['_NODEIDENTITY']._serialized_end=689
+  _globals['_SHARDDESCRIPTOR']._serialized_start=692
+  _globals['_SHARDDESCRIPTOR']._serialized_end=852
 # @@protoc_insertion_point(module_scope)

@@ -23,7 +23,7 @@ class ShardFilter(_message.Message):
     def __init__(self, shards: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ClusterDescriptor(_message.Message):
-    __slots__ = ("cluster_id", "nodes", "shards", "responder_id", "filtered", "store_uri", "activity", "record_sequence")
+    __slots__ = ("cluster_id", "nodes", "shards", "responder_id", "filtered", "store_uri", "activity", "record_sequence", "probe_delay_ms")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
@@ -32,6 +32,7 @@ class ClusterDescriptor(_message.Message):
     STORE_URI_FIELD_NUMBER: _ClassVar[int]
     ACTIVITY_FIELD_NUMBER: _ClassVar[int]
     RECORD_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    PROBE_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     nodes: _containers.RepeatedCompositeFieldContainer[NodeDescriptor]
     shards: _containers.RepeatedCompositeFieldContainer[ShardDescriptor]
@@ -40,7 +41,8 @@ class ClusterDescriptor(_message.Message):
     store_uri: str
     activity: _activity_pb2.NodeActivity
     record_sequence: int
-    def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ..., activity: _Optional[_Union[_activity_pb2.NodeActivity, _Mapping]] = ..., record_sequence: _Optional[int] = ...) -> None: ...
+    probe_delay_ms: int
+    def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ..., activity: _Optional[_Union[_activity_pb2.NodeActivity, _Mapping]] = ..., record_sequence: _Optional[int] = ..., probe_delay_ms: _Optional[int] = ...) -> None: ...
 
 class NodeDescriptor(_message.Message):
     __slots__ = ("id", "address", "http_address", "pid", "protocol_version")

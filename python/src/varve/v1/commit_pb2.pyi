@@ -178,12 +178,24 @@ class JobSummary(_message.Message):
     def __init__(self, arguments_digest: _Optional[bytes] = ..., result: _Optional[_Iterable[int]] = ..., inputs_digest: _Optional[bytes] = ...) -> None: ...
 
 class GetLogPosition(_message.Message):
-    __slots__ = ("for_upload", "confirmed")
+    __slots__ = ("for_upload", "confirmed", "credit")
     FOR_UPLOAD_FIELD_NUMBER: _ClassVar[int]
     CONFIRMED_FIELD_NUMBER: _ClassVar[int]
+    CREDIT_FIELD_NUMBER: _ClassVar[int]
     for_upload: bool
     confirmed: bool
-    def __init__(self, for_upload: bool = ..., confirmed: bool = ...) -> None: ...
+    credit: CreditRequest
+    def __init__(self, for_upload: bool = ..., confirmed: bool = ..., credit: _Optional[_Union[CreditRequest, _Mapping]] = ...) -> None: ...
+
+class CreditRequest(_message.Message):
+    __slots__ = ("request_id", "byte_count", "is_upload")
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    IS_UPLOAD_FIELD_NUMBER: _ClassVar[int]
+    request_id: str
+    byte_count: int
+    is_upload: bool
+    def __init__(self, request_id: _Optional[str] = ..., byte_count: _Optional[int] = ..., is_upload: bool = ...) -> None: ...
 
 class LogStatus(_message.Message):
     __slots__ = ("log_position", "upload_generation", "shard_time_us")

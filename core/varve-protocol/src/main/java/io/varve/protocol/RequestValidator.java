@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.CodedOutputStream;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.CreateTag;
+import io.varve.protocol.v1.CreditRequest;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.JobSummary;
 import io.varve.protocol.v1.NewBlock;
@@ -38,6 +39,12 @@ public final class RequestValidator {
                 "witnessed_positions has %s entries; the limit is %s",
                 request.getWitnessedPositionsCount(),
                 EpochPositions.MAX_WITNESSED_COUNT);
+        CreditRequest credit = request.getGetLogPosition().getCredit();
+        checkArgument(
+                Integer.toUnsignedLong(credit.getByteCount()) <= Limits.MAX_REQUEST_BYTES,
+                "credit.byte_count is %s; the limit is %s",
+                Integer.toUnsignedLong(credit.getByteCount()),
+                Limits.MAX_REQUEST_BYTES);
         validateArguments(request);
         Requests.findMissingObservation(request).ifPresent(field -> {
             throw new IllegalArgumentException(

@@ -33,6 +33,9 @@ public final class Requests {
         NODE
     }
 
+    /** The longest time for which a node holds a request for a credit. */
+    public static final long MAX_CREDIT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     /** The approximate size of a block's index entry, without its metadata. */
     private static final int BLOCK_ENTRY_BYTES = 128;
 
@@ -75,6 +78,13 @@ public final class Requests {
             case READ -> true;
             case LEADER_READ, NODE -> false;
         };
+    }
+
+    /** Returns whether {@code request} is a mutation that costs a node much more to receive than a request for a credit. */
+    public static boolean usesCredit(Request request) {
+        return getKind(request) == Kind.MUTATION
+                && isSheddable(request)
+                && request.getSerializedSize() >= Limits.MIN_UPLOAD_BYTES;
     }
 
     /** Returns whether {@code request} reads a page of a listing at once. */

@@ -48,7 +48,7 @@ final class Connection {
     /** Bounds the handshake, which keepalive pings do not cover. */
     private static final long MAX_CONNECT_SWEEPS = TimeUnit.SECONDS.toNanos(10) / SWEEP_INTERVAL_NANOS;
 
-    private static final int MAX_LOW_LOAD_CALL_COUNT = 4;
+    private static final int MAX_LOW_LOAD_CALL_COUNT = 16;
     private static final int MAX_LOW_LOAD_BYTES = 128 << 10;
     private static final long MAX_QUEUED_BYTES = 256 << 20;
     private static final int CALL_OVERHEAD_BYTES = 256;
@@ -132,7 +132,9 @@ final class Connection {
 
     /** Returns whether a new request would wait behind few others. Thread-safe. */
     boolean hasLowLoad() {
-        return sentCallCount <= MAX_LOW_LOAD_CALL_COUNT && unsentBytes.get() <= MAX_LOW_LOAD_BYTES;
+        // Before the first write, a second connection would only wait for the same handshake.
+        return sentCallCount == 0
+                || (sentCallCount <= MAX_LOW_LOAD_CALL_COUNT && unsentBytes.get() <= MAX_LOW_LOAD_BYTES);
     }
 
     /** Thread-safe. */

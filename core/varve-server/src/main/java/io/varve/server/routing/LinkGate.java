@@ -43,6 +43,10 @@ public final class LinkGate {
         addActiveBytes(0);
     }
 
+    long getLimit() {
+        return limitBytes;
+    }
+
     /** Starts {@code execution} when {@code request} has its turn, or never if it is shed. */
     CompletableFuture<Response> admitRequest(Request request, Supplier<CompletableFuture<Response>> execution) {
         long blockBytes = limitBytes == Long.MAX_VALUE ? 0 : Requests.countBlockBytes(request);

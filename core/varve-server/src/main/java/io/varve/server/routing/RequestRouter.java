@@ -12,6 +12,7 @@ import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.v1.CreditRequest;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -28,6 +29,7 @@ public final class RequestRouter {
 
     private final List<ShardRoute> routes;
     private final LinkGate linkGate;
+    private final CreditGate creditGate;
     private final MemoryPool memoryPool;
     private final MutationPreparer preparer;
     private final BlockUploader uploader;
@@ -48,6 +50,7 @@ public final class RequestRouter {
         this.routes = routes;
         this.linkGate = linkGate;
         Environment environment = context.store().getEnvironment();
+        creditGate = new CreditGate(environment, linkGate::getLimit, flowControl.threadPressure()::getWaitNanos);
         memoryPool = context.memoryPool();
         EventLoop eventLoop = environment.newEventLoop();
         leaderCaller = new LeaderCaller(environment, transport);
@@ -65,8 +68,12 @@ public final class RequestRouter {
     public CompletableFuture<Response> routeRequest(int shard, Request request) {
         ShardRoute route = routes.get(shard);
         route.recordLoad(request);
+        // Waiting requests for credits must not take the memory of renewals and resolves.
         MemoryPool.Reservation reservation = memoryPool.newReservation(
-                Requests.isSheddable(request) ? Stage.REQUESTS : Stage.PRIORITY_REQUESTS, request.getDatabase());
+                Requests.isSheddable(request) || request.getGetLogPosition().hasCredit()
+                        ? Stage.REQUESTS
+                        : Stage.PRIORITY_REQUESTS,
+                request.getDatabase());
         CompletableFuture<Response> result =
                 admitRequest(route, request, reservation).whenComplete((response, error) -> reservation.release());
         return storeFailureReporter.reportFailure(request, result).handle((response, error) -> {
@@ -95,7 +102,8 @@ public final class RequestRouter {
             ShardRoute route, Request request, MemoryPool.Reservation reservation) {
         try {
             return reservation.tryResize(RequestMemory.estimateBytes(request))
-                    ? linkGate.admitRequest(request, () -> dispatchRequest(route, request))
+                    ? creditGate.trackRequest(
+                            request, () -> linkGate.admitRequest(request, () -> dispatchRequest(route, request)))
                     : CompletableFuture.completedFuture(reservation.describeRefusal());
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
@@ -108,6 +116,9 @@ public final class RequestRouter {
                     ? rowOperations.executeRequest(route, request, blockRead -> executeRead(route, blockRead))
                     : executeRead(route, request);
         }
+        if (request.getGetLogPosition().hasCredit()) {
+            return awaitCredit(route, request);
+        }
         Optional<String> mismatch = BlockTrust.findChecksumMismatch(request);
         if (mismatch.isPresent()) {
             return CompletableFuture.completedFuture(
@@ -117,6 +128,21 @@ public final class RequestRouter {
             return preparer.prepareRequest(route, request, prepared -> storeAndDeliver(route, prepared));
         }
         return request.hasInternal() ? route.getShard().executeAsLeader(request) : storeAndDeliver(route, request);
+    }
+
+    /** The node that will write the blocks grants the credit. Any other forwards the request, as it would forward the mutation. */
+    private CompletableFuture<Response> awaitCredit(ShardRoute route, Request request) {
+        CreditRequest credit = request.getGetLogPosition().getCredit();
+        if (credit.getIsUpload() || route.getDestination().isLocal()) {
+            return creditGate.awaitCredit(route.getIndex(), request.getDatabase(), credit);
+        }
+        CompletableFuture<Response> forwarded = request.hasInternal()
+                ? route.getShard().executeAsLeader(request)
+                : leaderCaller.callLeader(route, request);
+        // This node may have taken the shard over meanwhile.
+        return forwarded.thenCompose(response -> route.getDestination().isLocal()
+                ? creditGate.awaitCredit(route.getIndex(), request.getDatabase(), credit)
+                : CompletableFuture.completedFuture(response));
     }
 
     private CompletableFuture<Response> executeRead(ShardRoute route, Request request) {

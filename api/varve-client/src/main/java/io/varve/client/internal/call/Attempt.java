@@ -14,6 +14,12 @@ final class Attempt {
     /** Whether a claim on the retry budget paid for it. */
     final boolean isClaimed;
 
+    /** Whether it only asks for a credit. It cannot have an effect, and a grant starts another attempt that carries the request. */
+    boolean isCreditRequest;
+
+    /** The time from the request for its credit until this attempt. */
+    long creditWaitNanos;
+
     volatile @Nullable CompletableFuture<Response> call;
 
     @Nullable

@@ -7,6 +7,7 @@ import io.varve.client.internal.flow.Window;
 import io.varve.client.internal.routing.NodeState;
 import io.varve.client.internal.routing.Router;
 import io.varve.client.internal.routing.ShardMap;
+import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
@@ -35,6 +36,9 @@ final class AttemptScheduler {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final Failure CREDIT_WAIT =
+            Failures.newOverloadResponse("Large requests queue for the node").getFailure();
+
     private final CallContext context;
     private final Router router;
     private final Request request;
@@ -43,6 +47,11 @@ final class AttemptScheduler {
     private final long deadlineNanos;
 
     private @Nullable Attempt latestAttempt;
+    private @Nullable Attempt grantedRequest;
+
+    /** Whether the last failure was a shed, or the first attempt had to ask for a credit. */
+    private boolean isShed;
+
     private Window.@Nullable Permit permit;
     private boolean isPermitUsed;
     private Router.@Nullable Selection windowSelection;
@@ -65,6 +74,9 @@ final class AttemptScheduler {
     /** Returns the attempt that the caller must send now, if any, and updates {@link #getWakeNanos}. */
     @Nullable
     Attempt selectAttempt(long nowNanos, boolean hasUncertainAttempt) {
+        if (grantedRequest != null) {
+            return useCredit(grantedRequest, nowNanos);
+        }
         wakeNanos = deadlineNanos;
         Attempt previous = latestAttempt;
         Attempt attempt;
@@ -78,12 +90,39 @@ final class AttemptScheduler {
             attempt = replaceFailedAttempt(previous, nowNanos);
         }
         if (attempt != null) {
-            abandonLatestAttempt();
-            latestAttempt = attempt;
-            Router.Selection selection = attempt.selection;
-            wakeNanos = selection.isLeaderSuspected() ? nowNanos : nowNanos + computeOverdueAge(selection);
+            attempt.isCreditRequest = Requests.usesCredit(request)
+                    && (previous != null || attempt.selection.node().requiresCredit(nowNanos));
+            isShed |= previous == null && attempt.isCreditRequest;
+            startAttempt(attempt);
         }
         return attempt;
+    }
+
+    /** Keeps the credit that {@code creditRequest} has got for the next {@link #selectAttempt}. */
+    void recordCredit(Attempt creditRequest) {
+        if (latestAttempt != null && latestAttempt.isCreditRequest) {
+            grantedRequest = creditRequest;
+        }
+    }
+
+    private Attempt useCredit(Attempt creditRequest, long nowNanos) {
+        grantedRequest = null;
+        // A node that forwarded the request for the credit has named the leader, so the blocks need not pass through
+        // it.
+        Router.Selection selection = router.getLeaderChangeAge(creditRequest.selection) >= 0
+                ? router.selectNode(request, null)
+                : creditRequest.selection;
+        Attempt attempt = new Attempt(selection, nowNanos, creditRequest.isClaimed);
+        attempt.creditWaitNanos = nowNanos - creditRequest.sendNanos;
+        startAttempt(attempt);
+        return attempt;
+    }
+
+    private void startAttempt(Attempt attempt) {
+        abandonLatestAttempt();
+        latestAttempt = attempt;
+        wakeNanos =
+                attempt.sendNanos + (attempt.selection.isLeaderSuspected() ? 0 : computeOverdueAge(attempt.selection));
     }
 
     /** Returns when {@link #selectAttempt} is due again if no event comes first. */
@@ -91,10 +130,10 @@ final class AttemptScheduler {
         return wakeNanos;
     }
 
-    /** Returns the shed because of which the request needs a permit, if it does. */
+    /** Returns the shed because of which the request needs a permit or a credit, if it does. */
     @Nullable
     Failure findWaitCause() {
-        return permit == null ? null : permit.getCause();
+        return permit != null ? permit.getCause() : isShed ? CREDIT_WAIT : null;
     }
 
     /**
@@ -102,8 +141,10 @@ final class AttemptScheduler {
      * later attempt would risk an uncertain outcome, and the resolve of its key needs time.
      */
     long computeSendDeadline() {
-        boolean isShed = latestAttempt == null ? permit != null : latestAttempt.failureCode == FailureCode.OVERLOADED;
-        if (!isShed || windowSelection == null) {
+        boolean isWaiting = latestAttempt == null
+                ? permit != null
+                : isShed && (latestAttempt.failureCode != null || latestAttempt.isCreditRequest);
+        if (!isWaiting || windowSelection == null) {
             return deadlineNanos;
         }
         long timeoutNanos = context.options().timeout().toNanos();
@@ -123,7 +164,9 @@ final class AttemptScheduler {
         }
         context.flow().getRetryBudget().recordCompletion(request, attempt.isClaimed);
         if (permit != null) {
-            permit.recordCompletion(attempt.sendNanos, TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()));
+            permit.recordCompletion(
+                    attempt.sendNanos - attempt.creditWaitNanos,
+                    TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()));
         } else if (needsPermit()) {
             context.flow().recordUnlimitedCompletion(latency, request.getDatabase());
         }
@@ -146,6 +189,7 @@ final class AttemptScheduler {
         cancelRouteWatch();
         long minDelayNanos = Math.max(backoffNanos / 2, TimeUnit.MILLISECONDS.toNanos(failure.getRetryDelayMs()));
         attempt.failureCode = failure.getCode();
+        isShed = attempt == latestAttempt ? failure.getCode() == FailureCode.OVERLOADED : isShed;
         attempt.retryNanos =
                 nowNanos + minDelayNanos + context.environment().getRandom().nextLong(minDelayNanos);
     }
@@ -223,7 +267,8 @@ final class AttemptScheduler {
     private @Nullable Attempt replaceStalledAttempt(Attempt attempt, long nowNanos) {
         // A request that is not much older than those that the node is answering is only queued.
         long stallNanos = ((FIRST_STALL_NANOS + computeExpectedDelay()) << stallCount)
-                + 2 * attempt.selection.latency().getRecentNanos();
+                + 2 * attempt.selection.latency().getRecentNanos()
+                + (attempt.isCreditRequest ? Requests.MAX_CREDIT_WAIT_NANOS : 0);
         if (!hasReached(attempt.sendNanos + stallNanos, nowNanos)) {
             return null;
         }
@@ -240,6 +285,7 @@ final class AttemptScheduler {
         long timeoutNanos = latency.getLossTimeoutNanos() + computeExpectedDelay();
         if (lossResendCount == MAX_LOSS_RESEND_COUNT
                 || permit != null
+                || attempt.isCreditRequest
                 || !hasReached(attempt.sendNanos + timeoutNanos, nowNanos)) {
             return null;
         }
@@ -250,6 +296,10 @@ final class AttemptScheduler {
         }
         lossResendCount++;
         NodeState node = attempt.selection.node();
+        // Only the uploader that has the original can tell that a copy is needless.
+        if (attempt.selection.isUpload()) {
+            return new Attempt(attempt.selection, nowNanos, false);
+        }
         return new Attempt(
                 router.selectNode(request, attempt.selection.leader() == null ? node : null, false), nowNanos, false);
     }

@@ -7,8 +7,10 @@ import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.client.internal.routing.NodeState;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.v1.CreditRequest;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
@@ -187,6 +189,9 @@ final class RetryLoop implements Operation, Window.Sender {
 
     @GuardedBy("this")
     private void countAttempt(Attempt attempt) {
+        if (attempt.isCreditRequest) {
+            return;
+        }
         pendingCount++;
         if (attemptCount++ == 0) {
             firstNode = attempt.selection.node();
@@ -206,13 +211,45 @@ final class RetryLoop implements Operation, Window.Sender {
         attempt.call = context.router()
                 .send(
                         attempt.selection,
-                        request,
+                        attempt.isCreditRequest ? newCreditRequest(attempt) : request,
                         deadlineNanos - attempt.sendNanos,
                         result -> handleResponse(attempt, result));
     }
 
+    private Request newCreditRequest(Attempt attempt) {
+        return Request.newBuilder()
+                .setDatabase(request.getDatabase())
+                .setGetLogPosition(GetLogPosition.newBuilder()
+                        .setCredit(CreditRequest.newBuilder()
+                                .setRequestId(request.getRequestId())
+                                .setByteCount(request.getSerializedSize())
+                                .setIsUpload(attempt.selection.isUpload())))
+                .build();
+    }
+
+    /** A lasting failure counts as a grant, because only the answer to the request itself may end the call. */
+    private synchronized void recordCreditResponse(Attempt attempt, Response result) {
+        Failure failure = result.getFailure();
+        if (isFinished) {
+            return;
+        }
+        if (!result.hasFailure() || !OutcomeClassifier.isTransient(failure.getCode())) {
+            scheduler.recordCredit(attempt);
+            return;
+        }
+        // Whatever became of the request for the credit, this attempt has not sent the mutation.
+        lastFailure = OutcomeClassifier.isNotAdmitted(result)
+                ? failure
+                : Failures.newFailure(FailureCode.UNREACHABLE, failure.getMessage())
+                        .build();
+        scheduler.recordFailure(attempt, failure, context.deadlines().getTimeNanos(), hasUncertainAttempt());
+    }
+
     private void handleResponse(Attempt attempt, Response result) {
-        if (recordResponse(attempt, result)) {
+        if (attempt.isCreditRequest) {
+            recordCreditResponse(attempt, result);
+            wakeUp();
+        } else if (recordResponse(attempt, result)) {
             finish(result);
         } else {
             wakeUp();

@@ -52,9 +52,10 @@ public final class Router {
     private final ClusterBinding binding;
     private final WitnessedPositions witnessedPositions = new WitnessedPositions();
     private final EndpointCheck endpointCheck;
-    private final NodeState fallbackNode = new NodeState("read fallback");
+    private final NodeState fallbackNode = new NodeState("read fallback", /* isEndpoint= */ true);
     private final ShardMap shardMap;
     private final UploaderSelector uploaders;
+    private final DetourNodes detours;
     private final DeadlineQueue deadlines;
     private final EventLoop eventLoop;
     private volatile boolean hasConnected;
@@ -70,6 +71,7 @@ public final class Router {
             EventLoop eventLoop) {
         this.shardMap = shardMap;
         this.uploaders = new UploaderSelector(shardMap, uploaderHints);
+        this.detours = new DetourNodes(shardMap);
         this.binding = new ClusterBinding(clusterId);
         this.transport = transport;
         this.readFallback = readFallback == null ? null : new ReadFallback(readFallback);
@@ -121,7 +123,7 @@ public final class Router {
         if (leader != null && (checkUsable(leader) || waitsForLeader(request, leader)) && leader != failedNode) {
             return new Selection(leader, shard, leader, leader.getLatency(kind, isBulk));
         }
-        NodeState standby = route.standby();
+        NodeState standby = detours.findStandby(route);
         boolean prefersStandby = failedNode == null || failedNode == leader;
         NodeState node = standby != null && prefersStandby && standby != failedNode && checkUsable(standby)
                 ? standby
@@ -165,7 +167,7 @@ public final class Router {
 
     /** Returns the first usable node after {@code failedNode} in cyclic order. One that has just restarted comes last. */
     private NodeState selectNextNode(@Nullable NodeState failedNode, @Nullable NodeState excludedNode) {
-        List<NodeState> nodes = shardMap.getNodes();
+        List<NodeState> nodes = detours.listNodes(deadlines.getTimeNanos(), excludedNode);
         int startIndex = failedNode == null ? 0 : nodes.indexOf(failedNode) + 1;
         NodeState selected = null;
         for (int offset = 0; offset < nodes.size(); offset++) {
@@ -193,7 +195,7 @@ public final class Router {
 
     /** Asks the standby, which is the first to know of a takeover, for the shard's leader. It may have failed too. */
     void refreshRoute(Selection selection, long intervalNanos) {
-        NodeState standby = shardMap.getRoute(selection.shard()).standby();
+        NodeState standby = detours.findStandby(shardMap.getRoute(selection.shard()));
         NodeState source =
                 standby == null || standby.isSuspected() ? selectNextNode(standby, selection.leader()) : standby;
         source.checkResponsiveness(0, deadlines.getTimeNanos());
@@ -309,6 +311,9 @@ public final class Router {
 
     private void observeResponse(Selection selection, Response response, long sendNanos) {
         long nowNanos = deadlines.getTimeNanos();
+        if (response.getRequiresCredit() || Failures.hasCode(response, FailureCode.OVERLOADED)) {
+            selection.node().recordQueue(nowNanos);
+        }
         if (!response.getLeaderAddress().isEmpty()) {
             shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
         } else if (Failures.hasCode(response, FailureCode.UNREACHABLE)
@@ -319,6 +324,9 @@ public final class Router {
             return;
         } else if (Failures.hasCode(response, FailureCode.TIMEOUT)) {
             return;
+        }
+        if (!response.hasCluster() && (!response.hasFailure() || Failures.hasCode(response, FailureCode.OVERLOADED))) {
+            detours.recordProgress(nowNanos);
         }
         selection.node().recordReply(response.getCluster().getFiltered(), sendNanos, nowNanos);
         if (!hasConnected || connectionFailure != null) {
@@ -367,7 +375,9 @@ public final class Router {
                             ? STATUS_REQUEST
                             : Requests.newProbe(node.takeRequestedShards()),
                     PROBE_TIMEOUT_NANOS,
-                    response -> node.finishProbe(response.hasCluster())));
+                    response -> node.finishProbe(
+                            response.hasCluster(),
+                            TimeUnit.MILLISECONDS.toNanos(response.getCluster().getProbeDelayMs()))));
         }
     }
 }

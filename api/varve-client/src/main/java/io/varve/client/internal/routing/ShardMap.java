@@ -44,7 +44,7 @@ public final class ShardMap {
     public ShardMap(List<String> endpoints) {
         this.endpoints = endpoints;
         for (String endpoint : endpoints) {
-            nodesByAddress.put(endpoint, new NodeState(endpoint));
+            nodesByAddress.put(endpoint, new NodeState(endpoint, /* isEndpoint= */ true));
         }
         nodes = List.copyOf(nodesByAddress.values());
     }
@@ -173,7 +173,7 @@ public final class ShardMap {
         }
         NodeState node = nodesByAddress.get(address);
         if (node == null) {
-            node = new NodeState(address);
+            node = new NodeState(address, /* isEndpoint= */ false);
             nodesByAddress.put(address, node);
             nodes = List.copyOf(nodesByAddress.values());
         }
