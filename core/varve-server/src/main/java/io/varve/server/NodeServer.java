@@ -69,6 +69,9 @@ public final class NodeServer implements AutoCloseable {
         flowControl = new FlowControl(environment, options.getMemoryPoolBytes());
         dataTransport = GrpcTransport.forPeer(peerCredentials);
         controlTransport = GrpcTransport.forPeer(peerCredentials);
+        if (threadPrefix.equals(LogConfigurator.SILENT_THREAD_PREFIX)) {
+            monitor.disableOutcomeLog();
+        }
     }
 
     /** Starts a node on a loopback address, without TLS and authentication. */

@@ -169,6 +169,11 @@ public final class NodeMonitor implements AutoCloseable {
         outcomeLog.flushEntries();
     }
 
+    /** For a temporary node, whose mutations concern no user. */
+    public void disableOutcomeLog() {
+        outcomeLog.disableEntries();
+    }
+
     private CompletableFuture<List<Readiness.Check>> checkReadiness() {
         MonitoredNode current = node;
         return current == null

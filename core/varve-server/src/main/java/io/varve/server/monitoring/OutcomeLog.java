@@ -36,7 +36,16 @@ final class OutcomeLog {
             EnumSet.complementOf(EnumSet.of(MutationOutcome.APPLIED)),
             label -> new Buffer(label, new AtomicLong(), new ArrayBlockingQueue<>(2 * MAX_ENTRIES_PER_INTERVAL)));
 
+    private volatile boolean isDisabled;
+
+    void disableEntries() {
+        isDisabled = true;
+    }
+
     void recordOutcome(MutationOutcome outcome, Request request, Response response) {
+        if (isDisabled) {
+            return;
+        }
         Buffer buffer = requireNonNull(buffers.get(outcome));
         if (buffer.eventCount().incrementAndGet() <= MAX_ENTRIES_PER_INTERVAL) {
             buffer.entries().offer(describeAttempt(request, response));

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * nothing. So a client asks for a <em>credit</em> before it re-sends a large mutation, and before any while this node has a queue.
  * Such requests wait in a {@link CreditQueue}. The backlog thus stays in the clients, and costs the node no bytes.
  *
- * <p>Invariant: a credit is granted only while earlier ones hold less than the limit. Each holds its size until its mutation has a
+ * <p>Invariant: a credit is granted only while earlier ones, but for those of one other shard, hold less than the limit. Each holds its size until its mutation has a
  * response, or expires unused. The limit grows with each prompt response, and shrinks with each one that waited for a CPU or was shed.
  *
  * <p>Credits affect only time. A mutation without one passes, and the node's other queues shed it if they must.
@@ -187,8 +187,7 @@ final class CreditGate {
         synchronized (this) {
             limitBytes = Longs.constrainToRange(
                     limitBytes, MIN_LIMIT_BYTES, Math.max(MIN_LIMIT_BYTES, linkLimit.getAsLong()));
-            while (waiters.getCreditedBytes() < limitBytes && !waiters.isEmpty()) {
-                Waiter waiter = waiters.removeNext();
+            for (Waiter waiter = waiters.pollNext(limitBytes); waiter != null; waiter = waiters.pollNext(limitBytes)) {
                 Credit credit = new Credit(
                         waiter.shard(),
                         Integer.toUnsignedLong(waiter.request().getByteCount()),

@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The order of the requests that wait in a {@link CreditGate}. The shard that holds the fewest credited bytes goes first, so one that
- * is blocked cannot take the whole limit. Within a shard, databases take turns. Not thread-safe.
+ * The order of the requests that wait in a {@link CreditGate}. The shard that holds the fewest credited bytes goes first, and within a shard
+ * databases take turns. The largest holder does not count against the others, because it may be blocked. Not thread-safe.
  */
 final class CreditQueue<T> {
     /** Shards and databases are in the order of their next turns. No map or queue is empty. */
@@ -24,10 +25,6 @@ final class CreditQueue<T> {
 
     boolean isEmpty() {
         return queuesByShard.isEmpty();
-    }
-
-    long getCreditedBytes() {
-        return creditedBytes;
     }
 
     void addCreditedBytes(int shard, long change) {
@@ -42,11 +39,15 @@ final class CreditQueue<T> {
                 .add(entry);
     }
 
-    /** The queue must not be empty. */
-    T removeNext() {
+    /** Removes the next entry, unless there is none or the credits have reached {@code limitBytes}. */
+    @Nullable
+    T pollNext(long limitBytes) {
         Map.Entry<Integer, Map<String, Queue<T>>> shard = queuesByShard.entrySet().stream()
                 .min(Comparator.comparingLong(entry -> creditedBytesByShard.getOrDefault(entry.getKey(), 0L)))
-                .orElseThrow();
+                .orElse(null);
+        if (shard == null || creditedBytes - findLargestOtherShare(shard.getKey()) >= limitBytes) {
+            return null;
+        }
         Map<String, Queue<T>> queues = shard.getValue();
         Map.Entry<String, Queue<T>> database = queues.entrySet().iterator().next();
         T entry = database.getValue().remove();
@@ -71,6 +72,14 @@ final class CreditQueue<T> {
         }
         queuesByShard.values().removeIf(Map::isEmpty);
         return expired;
+    }
+
+    private long findLargestOtherShare(int shard) {
+        return creditedBytesByShard.entrySet().stream()
+                .filter(entry -> entry.getKey() != shard)
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(0);
     }
 
     private static <K, V> void endTurn(Map<K, V> map, Map.Entry<K, V> entry, boolean hasMore) {

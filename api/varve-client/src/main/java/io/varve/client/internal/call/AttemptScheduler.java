@@ -91,7 +91,10 @@ final class AttemptScheduler {
         }
         if (attempt != null) {
             attempt.isCreditRequest = Requests.usesCredit(request)
-                    && (previous != null || attempt.selection.node().requiresCredit(nowNanos));
+                    && (previous != null
+                            || attempt.selection
+                                    .node()
+                                    .requiresCredit(context.deadlines().getAgeNanos()));
             isShed |= previous == null && attempt.isCreditRequest;
             startAttempt(attempt);
         }

@@ -47,6 +47,7 @@ public final class DeadlineQueue {
 
     private final Environment environment;
     private final EventLoop eventLoop;
+    private final long originNanos;
     private final Queue<Timer> newTimers = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isTicking = new AtomicBoolean();
     private final AtomicLong clockNanos = new AtomicLong();
@@ -61,11 +62,17 @@ public final class DeadlineQueue {
     public DeadlineQueue(Environment environment) {
         this.environment = environment;
         eventLoop = environment.newEventLoop();
+        originNanos = environment.nanoTime();
     }
 
     /** Returns the time of the last tick. */
     public long getTimeNanos() {
         return clockNanos.get();
+    }
+
+    /** Returns the age of this queue, which also includes pauses and idle time. */
+    public long getAgeNanos() {
+        return environment.nanoTime() - originNanos;
     }
 
     /** Wakes {@code waiter} at {@code dueNanos}. If {@link #isClosed} is true afterwards, the caller must abort it. */

@@ -312,7 +312,7 @@ public final class Router {
     private void observeResponse(Selection selection, Response response, long sendNanos) {
         long nowNanos = deadlines.getTimeNanos();
         if (response.getRequiresCredit() || Failures.hasCode(response, FailureCode.OVERLOADED)) {
-            selection.node().recordQueue(nowNanos);
+            selection.node().recordQueue(deadlines.getAgeNanos());
         }
         if (!response.getLeaderAddress().isEmpty()) {
             shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
