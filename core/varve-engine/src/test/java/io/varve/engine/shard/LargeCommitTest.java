@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.fsck.Fsck;
+import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
@@ -70,6 +71,26 @@ class LargeCommitTest {
 
         leader.execute(newRemoval(1, 1));
         assertThat(leader.listHashes(2)).isEqualTo(hashes.subList(1, BLOCK_COUNT));
+    }
+
+    /** An older index file holds the undone removal in version 2, and a newer one the real removal in version 4. */
+    @Test
+    void undoneRemovalDoesNotReleaseTheBlocksOfARetainedVersion() {
+        leader.execute(leader.uploadBlocks(addition));
+        assertThat(leader.execute(newRemoval(1, BLOCK_COUNT + 1)).hasFailure()).isTrue();
+        environment.runFor(Duration.ofMinutes(1));
+        leader.execute(fixture.newCommit());
+        leader.execute(fixture.newCommit());
+        assertThat(leader.execute(newRemoval(1, BLOCK_COUNT)).getReceipt().getVersion())
+                .isEqualTo(4);
+        environment.runFor(Duration.ofMinutes(1));
+
+        leader.execute(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(3)));
+        environment.runFor(Duration.ofMinutes(4));
+
+        assertThat(leader.listHashes(3)).hasSize(BLOCK_COUNT).isEqualTo(hashes);
+        assertThat(leader.execute(fixture.newCommit()).hasReceipt()).isTrue();
     }
 
     @ParameterizedTest
