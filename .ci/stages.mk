@@ -8,6 +8,9 @@ NEWEST_PYTHON_TOOLS := $(PYTHON_TOOLS)-$(NEWEST_PYTHON)
 SPARK_TOOLS := $(CURDIR)/target/ci-spark
 export SPARK_HOME := $(SPARK_TOOLS)/lib/python3.12/site-packages/pyspark
 export PYSPARK_PYTHON := $(SPARK_TOOLS)/bin/python
+# examples/trino/find-jdk looks here first, and then among the installed JDKs.
+TRINO_TOOLS := $(CURDIR)/target/ci-jdk
+export TRINO_JAVA_HOME ?= $(TRINO_TOOLS)/lib/jvm
 export PATH := $(PATH):$(TOOLS)/bin:$(TOOLS)/node_modules/.bin
 # Several Maven processes download into one repository.
 export MAVEN_ARGS := --batch-mode --no-transfer-progress -Daether.syncContext.named.factory=file-lock \
@@ -48,7 +51,7 @@ PRIVATE_MAVEN := ./mvnw -Dquick -Dmaven.repo.local=$(SCRATCH_DIRECTORY)/reposito
 TEST_MODULE := cd $(SCRATCH_DIRECTORY)/slow; $(PRIVATE_MAVEN) surefire:test --projects
 
 # The connectors are outside the default build, and each has one stage for its static checks and all of its tests.
-CONNECTOR_STAGES := spark
+CONNECTOR_STAGES := spark trino
 MODULES := $(filter-out connectors/%,$(patsubst %/src/test,%,$(wildcard */*/src/test)))
 LONGEST_MODULES := dev/varve-tools apps/varve-cli dev/varve-verify api/varve-sql core/varve-server core/varve-engine dev/varve-bench examples/kafka
 MODULE_NAMES := $(notdir $(LONGEST_MODULES) $(filter-out $(LONGEST_MODULES),$(MODULES)))
@@ -58,7 +61,7 @@ RELEASE_STAGES := $(addprefix previous-release-,0.4.0 0.3.0 0.2.0 0.1.0)
 MODEL_STAGES := $(patsubst dev/models/%.pml,model-%,$(wildcard dev/models/*.pml))
 
 QUICK_SETUP_STAGES := build tools python-tools
-ALL_SETUP_STAGES := $(QUICK_SETUP_STAGES) newest-python-tools spark-tools $(RELEASE_STAGES)
+ALL_SETUP_STAGES := $(QUICK_SETUP_STAGES) newest-python-tools spark-tools trino-tools $(RELEASE_STAGES)
 QUICK_STAGES := python-tests rule-mutations $(DEFAULT_STAGES) python-checks
 ALL_STAGES := release cpu-bound-tests python-tests newest-python-tests $(CONNECTOR_STAGES) rule-mutations $(MODEL_STAGES) $(SLOW_STAGES) python-checks
 
@@ -92,6 +95,9 @@ newest-python-tools: python-tools
 spark-tools: newest-python-tools
 	$(RUN) 'test -x $(SPARK_HOME)/bin/spark-submit || $(CREATE_ENVIRONMENT) $(SPARK_TOOLS) python=3.12 pyspark=4.1'
 
+trino-tools:
+	$(RUN) 'examples/trino/find-jdk || CONDA_PKGS_DIRS=$(SCRATCH_DIRECTORY)/jdk-packages $(CREATE_ENVIRONMENT) $(TRINO_TOOLS) openjdk=25'
+
 $(RELEASE_STAGES): previous-release-%:
 	$(RUN) '.ci/build-previous-release $*'
 
@@ -124,6 +130,10 @@ cpu-bound-tests: build
 test-classes: verify $(SLOW_STAGES) $(CONNECTOR_STAGES) cpu-bound-tests rule-mutations
 	$(RUN) '.ci/check-test-classes $(patsubst %,target/ci-logs/%.log,$^)'
 
+trino: trino-tools build
+	$(RUN) 'cd $(SCRATCH_DIRECTORY)/slow; JAVA_HOME=$$(examples/trino/find-jdk) \
+	    $(filter-out -Dquick,$(PRIVATE_MAVEN)) -Ptrino --projects connectors/trino verify'
+
 # Breaks each safety rule in turn, and requires a check to notice.
 rule-mutations: build
 	$(RUN) '$(TEST_MODULE) dev/varve-verify -Dtest=RuleMutations -DtempDir=$@ \
@@ -152,5 +162,5 @@ spark: spark-tools build
 	    $(TOOLS)/bin/mypy --strict --cache-dir=/dev/null --python-version 3.12 --python-executable $(PYSPARK_PYTHON) connectors/spark; \
 	    $(filter-out -Dquick,$(PRIVATE_MAVEN)) -Pspark --projects connectors/spark verify'
 
-release: tools spark-tools $(firstword $(RELEASE_STAGES))
+release: tools spark-tools trino-tools $(firstword $(RELEASE_STAGES))
 	$(RUN) '$(call ENTER_COPY,release); flock --close /tmp/varve-ci-$@.lock .ci/check-release'

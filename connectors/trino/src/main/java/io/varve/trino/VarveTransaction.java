@@ -1,0 +1,126 @@
+package io.varve.trino;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.trino.spi.connector.ConnectorSession;
+import io.varve.client.NotFoundException;
+import io.varve.client.Snapshot;
+import io.varve.client.TableInfo;
+import io.varve.client.VarveClient;
+import io.varve.protocol.security.Credentials;
+import io.varve.protocol.security.Token;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.table.TableSnapshot;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * What one Trino transaction, which is usually one query, has read on the coordinator. It resolves each database and each version
+ * selector once, so a join sees one version of a database. Every entry belongs to one client, because the statements of a
+ * transaction can pass different tokens. Thread-safe.
+ */
+final class VarveTransaction implements AutoCloseable {
+    private final UUID id;
+    private final CatalogConfig config;
+    private final ClientPool clients;
+    private final Executor executor;
+    private final CountDownLatch end = new CountDownLatch(1);
+    private final Map<Optional<String>, ClientPool.Lease> leasesByToken = new ConcurrentHashMap<>();
+    private final Map<Selection, Snapshot> snapshots = new ConcurrentHashMap<>();
+    private final Map<Selection, LowerCaseIndex<TableInfo>> tables = new ConcurrentHashMap<>();
+    private final Set<Selection> heldVersions = ConcurrentHashMap.newKeySet();
+
+    private record Selection(VarveClient client, String database, VersionSelector selector) {}
+
+    VarveTransaction(UUID id, CatalogConfig config, ClientPool clients, Executor executor) {
+        this.id = id;
+        this.config = config;
+        this.clients = clients;
+        this.executor = executor;
+    }
+
+    DatabaseNames getDatabaseNames(ConnectorSession session) {
+        return getLease(session).getDatabaseNames();
+    }
+
+    /** Returns empty if {@code database} has been dropped since it was listed. */
+    Optional<Snapshot> findSnapshot(ConnectorSession session, String database, VersionSelector selector) {
+        VarveClient client = getLease(session).getClient();
+        try {
+            Snapshot snapshot = loadOnce(
+                    snapshots,
+                    new Selection(client, database, selector),
+                    () -> selector.fetchSnapshot(client.getDatabase(database)));
+            snapshots.putIfAbsent(selectVersion(session, database, snapshot.getVersion()), snapshot);
+            return Optional.of(snapshot);
+        } catch (NotFoundException e) {
+            if (e.getCode() != FailureCode.DATABASE_NOT_FOUND) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    LowerCaseIndex<TableInfo> listTables(ConnectorSession session, Snapshot snapshot) {
+        return loadOnce(
+                tables,
+                selectVersion(session, snapshot.getDatabaseName(), snapshot.getVersion()),
+                () -> new LowerCaseIndex<>(snapshot.listTables(), TableInfo::getName));
+    }
+
+    /** Opens the table of a handle that this transaction returned. It sends no request. */
+    TableSnapshot getTable(ConnectorSession session, VarveTableHandle handle) {
+        Snapshot snapshot = requireNonNull(snapshots.get(selectVersion(session, handle.database(), handle.version())));
+        return new TableSnapshot(
+                snapshot,
+                listTables(session, snapshot)
+                        .findValue(handle.table().toLowerCase(Locale.ENGLISH))
+                        .orElseThrow());
+    }
+
+    void holdVersion(ConnectorSession session, VarveTableHandle table) {
+        if (heldVersions.add(selectVersion(session, table.database(), table.version()))) {
+            executor.execute(new VersionHold(
+                    clients.acquireClient(config.selectHoldCredentials(session)),
+                    table.database(),
+                    table.version(),
+                    "trino-%s-%d".formatted(id, table.version()),
+                    end));
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        end.countDown();
+        leasesByToken.values().forEach(ClientPool.Lease::close);
+    }
+
+    private Selection selectVersion(ConnectorSession session, String database, long version) {
+        return new Selection(getLease(session).getClient(), database, new VersionSelector.ByNumber(version));
+    }
+
+    /** Planning continues for a moment after a query was canceled, and must not take a lease that nothing would close. */
+    private synchronized ClientPool.Lease getLease(ConnectorSession session) {
+        checkState(end.getCount() > 0, "The transaction has ended");
+        Credentials credentials = config.selectCredentials(session);
+        return leasesByToken.computeIfAbsent(
+                Optional.ofNullable(credentials.token()).map(Token::computeHash),
+                _ -> clients.acquireClient(credentials));
+    }
+
+    /** Unlike {@code computeIfAbsent}, it holds no lock during a request. Concurrent callers get the same value. */
+    private static <T> T loadOnce(Map<Selection, T> values, Selection key, Supplier<T> loader) {
+        if (!values.containsKey(key)) {
+            values.putIfAbsent(key, loader.get());
+        }
+        return requireNonNull(values.get(key));
+    }
+}
