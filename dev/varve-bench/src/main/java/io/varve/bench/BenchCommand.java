@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             FailoverWorkload.class,
             DisturbanceWorkload.class,
             LinksWorkload.class,
+            MembersWorkload.class,
             OverloadWorkload.class,
             ImportWorkload.class,
             IsolationWorkload.class,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link LocalCluster}. The default is 3 nodes on free ports and an in-memory simulator. */
 public final class ClusterConfig {
-    private static final int MAX_NODE_COUNT = 64;
+    private static final int MAX_NODE_COUNT = 512;
 
     final Path directory;
     int nodeCount = 3;

@@ -239,6 +239,11 @@ public final class BenchOptions {
         }
     }
 
+    /** Adds JVM options to the benchmark's own nodes. {@code --node-jvm-option} overrides them. */
+    public void addNodeJvmOptions(List<String> values) {
+        cluster.nodeJvmOptions.addAll(0, values);
+    }
+
     public void enableBodyDiscarding() {
         discardsBodies = true;
     }

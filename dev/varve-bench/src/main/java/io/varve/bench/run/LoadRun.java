@@ -102,8 +102,8 @@ public final class LoadRun {
             Measurement measurement = measureLoad(deployment);
             deployment.getSimulators().forEach(StoreUsage::checkNotFull);
             scenario.runAfterLoad(deployment);
-            Report memory = NodeMemory.measureNodes(
-                    deployment.findLocalCluster().map(LocalCluster::getNodes).orElse(List.of()));
+            Report memory = NodeMemory.measureNodes(scenario.selectMeasuredNodes(
+                    deployment.findLocalCluster().map(LocalCluster::getNodes).orElse(List.of())));
             deployment.killLocalNodes();
             Report peerReport = new Report();
             if (peer.isPresent()) {

@@ -7,6 +7,7 @@ import io.varve.bench.report.Report;
 import io.varve.bench.verify.BlockSource;
 import io.varve.bench.verify.Verification;
 import io.varve.client.VarveClient;
+import io.varve.localcluster.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +45,11 @@ public interface Scenario {
 
     /** Runs after the workers have stopped, while the nodes still run. */
     default void runAfterLoad(Deployment deployment) {}
+
+    /** Returns those of {@code nodes} whose memory is measured after the load. All of them must still run. */
+    default List<ServerProcess> selectMeasuredNodes(List<ServerProcess> nodes) {
+        return nodes;
+    }
 
     /** Checks the databases against {@code logs}, after the nodes have stopped. */
     default Verification verifyDatabases(
