@@ -141,9 +141,10 @@ public final class Membership {
     public void monitorNodes(
             Set<NodeDescriptor> leaders, Set<NodeDescriptor> replicatedLeaders, Set<NodeDescriptor> candidates) {
         Map<NodeDescriptor, ProbeRate> rates = new TreeMap<>(Comparator.comparing(NodeDescriptor::getId));
+        view.getRingSuccessors(SAMPLE_SIZE).forEach(node -> rates.put(node, ProbeRate.SAMPLE));
+        view.getNeighbors().forEach(node -> rates.put(node, ProbeRate.SAMPLE));
         candidates.forEach(node -> rates.put(node, ProbeRate.ON_DEMAND));
-        view.getRingSuccessors(SAMPLE_SIZE).forEach(node -> rates.put(node, ProbeRate.ON_DEMAND));
-        view.getNeighbors().forEach(node -> rates.put(node, ProbeRate.BACKGROUND));
+        view.getRingSuccessors(ClusterView.RING_SUCCESSOR_COUNT).forEach(node -> rates.put(node, ProbeRate.BACKGROUND));
         // One node keeps probing each unreachable node, which merges the views when a partition ends.
         view.getUnreachableNodes().stream()
                 .filter(node -> view.isRingSuccessor(node.getId()))

@@ -74,7 +74,7 @@ final class ProbeRound {
         Probe.Builder probe = Probe.newBuilder()
                 .setHoldMs(holdMillis)
                 .setSender(view.getOwnMember())
-                .addAllViewDigests(view.getDigests());
+                .addAllViewDigests(view.takeRepairDigests(target.getId()));
 
         loop.callPeer(target, PeerRequest.newBuilder().setProbe(probe), holdMillis + timeoutMillis, response -> {
             view.mergeEntries(response.getPeer().getEntries());

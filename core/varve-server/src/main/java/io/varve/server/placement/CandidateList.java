@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** This node's position among the candidates for one shard. Confined to the control loop. */
-record CandidateList(List<NodeDescriptor> nodes, ClusterView view, Membership membership) {
+record CandidateList(List<NodeDescriptor> nodes, ClusterView view, Membership membership, boolean isCandidate) {
     private static final long RANK_DELAY_MILLIS = 1500;
 
-    boolean isCandidate() {
-        return Iterables.any(nodes, view::isSelf);
+    CandidateList(List<NodeDescriptor> nodes, ClusterView view, Membership membership) {
+        this(nodes, view, membership, Iterables.any(nodes, view::isSelf));
     }
 
     /** Returns how long this candidate waits for the earlier ones that it does not suspect. */

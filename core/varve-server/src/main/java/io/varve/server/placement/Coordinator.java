@@ -34,7 +34,6 @@ public final class Coordinator {
     private static final long MIN_BATCH_MILLIS = 2;
 
     private static final int SHARDS_PER_BATCH_MILLI = 128;
-    private static final long MIN_GOSSIP_INTERVAL_MILLIS = 20;
 
     /** Members that start together should find each other before any of them claims a shard. */
     private static final long JOIN_DELAY_MILLIS = 350;
@@ -260,9 +259,10 @@ public final class Coordinator {
         } else if (placementVersion != view.getVersion()) {
             updatePlacement();
         }
-        if (loop.getUptimeMillis() - lastGossipMillis >= MIN_GOSSIP_INTERVAL_MILLIS && membership.gossipChanges()) {
+        long gossipIntervalMillis = view.getExchangeIntervalMillis();
+        if (loop.getUptimeMillis() - lastGossipMillis >= gossipIntervalMillis && membership.gossipChanges()) {
             lastGossipMillis = loop.getUptimeMillis();
-            loop.schedule(MIN_GOSSIP_INTERVAL_MILLIS, this::scheduleUpdate);
+            loop.schedule(gossipIntervalMillis, this::scheduleUpdate);
         }
         if (phase == Phase.RUNNING) {
             controllers.checkLeaders(placement);

@@ -195,7 +195,10 @@ final class Placement {
     /** Returns whether a shard with the same entry has the same candidates in {@code other}. */
     boolean hasSameNodes(Placement other) {
         return setNodes.equals(other.setNodes)
-                && streamSpares().toList().equals(other.streamSpares().toList());
+                && streamSpares()
+                        .limit(CANDIDATE_COUNT)
+                        .toList()
+                        .equals(other.streamSpares().limit(CANDIDATE_COUNT).toList());
     }
 
     /** Returns the new leader of each shard that would move if no node were slow. The {@link Planner} approaches that. */

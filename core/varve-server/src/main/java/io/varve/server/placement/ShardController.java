@@ -179,8 +179,12 @@ final class ShardController {
                 : 0;
     }
 
+    /** Returns whether the leader or the standby has changed. The load affects neither the route nor the candidates. */
     boolean isEntryChanged() {
-        return !appliedEntry.equals(view.getLeader(index)) || hasUnverifiedNode;
+        ShardLeader entry = view.getLeader(index);
+        return entry.getEpoch() != appliedEntry.getEpoch()
+                || !entry.getStandbyId().equals(appliedEntry.getStandbyId())
+                || hasUnverifiedNode;
     }
 
     /** Adopts the view's leader and the candidate {@code nodes}, which were computed from the same view. */
