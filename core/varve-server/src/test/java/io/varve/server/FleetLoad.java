@@ -34,6 +34,9 @@ final class FleetLoad {
     long acknowledgedCount;
     int blockBytes = 512;
 
+    /** If positive, one in this many commits goes to the busiest database, besides its usual share. */
+    int hotCommitInterval;
+
     private final VirtualCluster cluster;
     private final RandomGenerator random;
     private final List<VarveClient> clients = new ArrayList<>();
@@ -62,8 +65,7 @@ final class FleetLoad {
     Phase runFor(int commitsPerSecond, int seconds) {
         Phase phase = new Phase(new ArrayList<>(), new ArrayList<>());
         for (int count = 0; count < commitsPerSecond * seconds; count++) {
-            int index = -1
-                    - Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[DATABASE_COUNT - 1]));
+            int index = hotCommitInterval > 0 && count % hotCommitInterval == 0 ? 0 : sampleDatabaseIndex();
             Database database = clients.get(random.nextInt(WORKER_COUNT)).getDatabase("tenant" + index);
             phase.commitMillis().add(measureMillis(sendCommit(database, index)));
             if (sentCount % COMMITS_PER_READ == 0 && lastCommits[index] != null) {
@@ -72,6 +74,10 @@ final class FleetLoad {
             cluster.environment.runFor(Duration.ofSeconds(1).dividedBy(commitsPerSecond));
         }
         return phase;
+    }
+
+    private int sampleDatabaseIndex() {
+        return -1 - Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[DATABASE_COUNT - 1]));
     }
 
     long countUncertainOutcomes() {

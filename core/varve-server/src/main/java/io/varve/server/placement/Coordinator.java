@@ -120,11 +120,11 @@ public final class Coordinator {
         reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, options.targetLoad(), warmUp);
         keyMonitor = timedStore.getKeyMonitor();
         reports = new NodeReports(loop, keyMonitor);
-        evictor = new Evictor(loop, view, membership.getHeartbeat(), reports);
         planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);
         uploadCapacity = context.uploadCapacity();
         controllers = new ShardControllers(loop, view, membership, dataTransport, context, shardCount);
+        evictor = new Evictor(loop, view, membership.getHeartbeat(), reports, controllers::hasNewShard);
         announcer = new ShardAnnouncer(loop, view, shardCount);
         handoverSender = new HandoverSender(loop, view, membership);
         evacuator = new ShardEvacuator(loop, view, handoverSender);

@@ -51,11 +51,14 @@ final class Evictor {
     private final ClusterView view;
     private final Heartbeat heartbeat;
     private final NodeReports reports;
+    private final Predicate<String> hasNewShard;
     private final Map<String, Long> impairmentStartMillis = new HashMap<>();
     private final Map<String, Deferral> deferrals = new HashMap<>();
     private long nextAttemptMillis;
 
-    Evictor(ControlLoop loop, ClusterView view, Heartbeat heartbeat, NodeReports reports) {
+    /** {@code hasNewShard} selects the ids of the nodes that have received a shard recently. */
+    Evictor(ControlLoop loop, ClusterView view, Heartbeat heartbeat, NodeReports reports, Predicate<String> hasNewShard) {
+        this.hasNewShard = hasNewShard;
         this.loop = loop;
         this.view = view;
         this.heartbeat = heartbeat;
@@ -131,15 +134,27 @@ final class Evictor {
         outliers.stream()
                 .filter(entry -> placement.getNodeWeight(entry.node.getId()) > 0 && isJudged.test(entry.node.getId()))
                 .filter(entry -> !entry.isMeasuringLink())
-                .filter(entry -> entry.degradedMillis >= MIN_OUTLIER_MILLIS
-                        || entry.outlierMillis >= entry.getReliefDelayMillis() + RELIEF_TIMEOUT_MILLIS)
+                .filter(entry -> isEvictionDue(entry, placement))
                 .max(Comparator.comparingLong(NodeReports.Entry::getDelayMillis))
                 .ifPresent(this::evictOutlier);
     }
 
+    /**
+     * A node that does its usual work under far more load than its peers may be slow for that reason alone. If it has received
+     * a shard recently, the previous leader was probably slow too, and an eviction would send that shard in a circle.
+     */
+    private boolean isEvictionDue(NodeReports.Entry entry, Placement placement) {
+        String id = entry.node.getId();
+        boolean hasReliefFailed = entry.outlierMillis >= entry.getReliefDelayMillis() + RELIEF_TIMEOUT_MILLIS;
+        if (placement.hasFarMoreLoadThanPeers(id) && !entry.isSlowed()) {
+            return hasReliefFailed && !hasNewShard.test(id);
+        }
+        return hasReliefFailed || entry.degradedMillis >= MIN_OUTLIER_MILLIS;
+    }
+
     private void evictOutlier(NodeReports.Entry entry) {
-        String reason = "a commit needs about " + entry.getDelayMillis() + " ms there, and "
-                + reports.getPeerDelayMillis(entry) + " ms on other nodes";
+        String reason = "a commit needs about " + entry.getDelayMillis() + " ms there (" + entry.describeDelay()
+                + "), and " + reports.getPeerDelayMillis(entry) + " ms on other nodes";
         if (entry.hasSlowHost()) {
             evictNode(entry.node.getId(), reason);
         } else {

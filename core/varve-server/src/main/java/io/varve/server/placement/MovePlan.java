@@ -6,6 +6,7 @@ import io.varve.protocol.v1.ShardLeader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ import java.util.function.IntPredicate;
  * <p>A donor is <em>urgent</em> if it is above its capacity and far above the other leaders, as when a surge has added spares
  * to them. It serves all targets at once, with half of a node's load each, and even its recently moved shards leave. Once all
  * leaders are about equally far above their capacities, none is urgent, so a saturated cluster comes to rest.
+ *
+ * <p>Capacities are only estimates, and hosts differ. So a <em>strained</em> leader gives half of its load to a calm spare, whatever
+ * the goal. That needs none of the caution above, because the spare has no other load to lose.
  *
  * @param leaders the nodes that should lead
  * @param statuses maps a node's id to its status
@@ -65,8 +69,10 @@ record MovePlan(
     /**
      * @param isMoving whether it takes part in a move, or its reports do not show the effect of the last one yet
      * @param mayHaveBacklog whether several nodes were overloaded recently, so that the clients' backlog may raise its load
+     * @param isStrained whether an idle node would serve a part of its load better
      */
-    record NodeStatus(Condition condition, boolean acceptsShards, boolean isMoving, boolean mayHaveBacklog) {}
+    record NodeStatus(
+            Condition condition, boolean acceptsShards, boolean isMoving, boolean mayHaveBacklog, boolean isStrained) {}
 
     record Move(NodeDescriptor donor, NodeDescriptor target, List<ShardLeader> shards) {}
 
@@ -90,7 +96,46 @@ record MovePlan(
                 usedIds.addAll(List.of(pair.donor().getId(), pair.target().getId()));
             }
         });
+        addReliefMoves(moves, usedIds);
         return moves;
+    }
+
+    private void addReliefMoves(List<Move> moves, Set<String> usedIds) {
+        Iterator<NodeDescriptor> spares = placement.getLeaderSet().getSpares().stream()
+                .map(Member::getNode)
+                .filter(node -> mayReceive(node.getId(), usedIds))
+                .iterator();
+        for (Member member : leaders) {
+            String id = member.getNode().getId();
+            NodeStatus status = statuses.apply(id);
+            if (status.isStrained() && !status.isMoving() && !usedIds.contains(id) && spares.hasNext()) {
+                List<ShardLeader> shards = selectRelief(id);
+                if (!shards.isEmpty()) {
+                    moves.add(new Move(member.getNode(), spares.next(), shards));
+                }
+            }
+        }
+    }
+
+    /** The heaviest shard stays while there are others. Alone, it tries another host, unless it has just come from one. */
+    private List<ShardLeader> selectRelief(String donorId) {
+        List<ShardLeader> shards = placement.getShards().stream()
+                .filter(shard -> shard.getNode().getId().equals(donorId))
+                .sorted(Comparator.comparingLong(placement::getWeight).reversed())
+                .toList();
+        if (shards.size() == 1) {
+            return wasMovedRecently.test(shards.get(0).getShard()) ? List.of() : shards;
+        }
+        List<ShardLeader> selected = new ArrayList<>();
+        long keptExcess = 0;
+        for (ShardLeader shard : shards) {
+            boolean isMoved = keptExcess > 0 && selected.size() < MAX_MOVE_SHARD_COUNT;
+            keptExcess += (isMoved ? -1 : 1) * placement.getWeight(shard);
+            if (isMoved) {
+                selected.add(shard);
+            }
+        }
+        return selected;
     }
 
     private Map<Integer, NodeDescriptor> computeGoal() {

@@ -1,5 +1,6 @@
 package io.varve.server.placement;
 
+import com.google.common.primitives.Longs;
 import io.varve.protocol.runtime.ThreadPressure;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.NodeReport;
@@ -44,6 +45,15 @@ final class NodeReports {
     /** Outlasts the backlog of a takeover. */
     static final long MIN_RELIEF_DELAY_MILLIS = 3000;
 
+    /** A leader with this wait has a p99 of several store writes, and no room for a burst. */
+    private static final long STRAIN_WAIT_NANOS = ThreadPressure.HIGH_NANOS / 2;
+
+    /** Outlasts the backlog of most takeovers. */
+    private static final long MIN_STRAIN_MILLIS = 1500;
+
+    /** Some spares are not calm, because their hosts are busy too. */
+    private static final int POLLED_SPARES_PER_STRAINED_LEADER = 2;
+
     private static final long MAX_RELIEF_DELAY_MILLIS = 18_000;
 
     /** The mean of a shard's load needs about this long to forget a backlog. */
@@ -58,6 +68,9 @@ final class NodeReports {
 
         /** Since its overload began, while its wait has stayed above half of the threshold. Batching makes that wait oscillate. */
         long saturatedMillis;
+
+        /** Rises while its work waits, its link is full or it is an outlier, and falls otherwise, so that noise does not reset it. */
+        private long strainedMillis;
 
         /** The most nodes that were overloaded at once while it was saturated. It is kept until its load has decayed. */
         long peakOverloadedCount;
@@ -98,9 +111,33 @@ final class NodeReports {
                     MIN_RELIEF_DELAY_MILLIS * Math.pow(2, Math.max(0, (double) peakOverloadedCount - 1)));
         }
 
+        /** Returns whether an idle node would serve a part of its load better. That holds well before it is saturated. */
+        boolean isStrained() {
+            return isCurrent() && strainedMillis >= MIN_STRAIN_MILLIS;
+        }
+
+        /** Makes its reports show anew whether it is strained, after a change of its load. */
+        void clearStrain() {
+            strainedMillis = 0;
+        }
+
         /** Estimates the latency of a commit on this node. */
         long getDelayMillis() {
             return hostDelayMillis + Math.max(report.getStoreWriteMs(), report.getExcessLogStallMs());
+        }
+
+        /** Returns whether it confirms less than half of its usual decisions. */
+        boolean isSlowed() {
+            return report.getSlowed();
+        }
+
+        String describeDelay() {
+            return "round trip %d ms, thread wait %d ms, store write %d ms, log stall %d ms"
+                    .formatted(
+                            roundTripMillis,
+                            TimeUnit.NANOSECONDS.toMillis(getWaitNanos()),
+                            report.getStoreWriteMs(),
+                            report.getExcessLogStallMs());
         }
 
         /** Returns whether it is an outlier even without its store requests. */
@@ -213,6 +250,9 @@ final class NodeReports {
                     isStarved || isStalled || (isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed()));
             degradedMillis = isDegraded ? degradedMillis + (isStarved ? STARVATION_WEIGHT : 1) * elapsedMillis : 0;
             saturatedMillis = isSaturated ? saturatedMillis + elapsedMillis : 0;
+            boolean isStrained = isOutlier || isOverloaded || (hasLoad && getWaitNanos() >= STRAIN_WAIT_NANOS);
+            strainedMillis = Longs.constrainToRange(
+                    strainedMillis + (isStrained ? elapsedMillis : -elapsedMillis), 0, MIN_STRAIN_MILLIS);
             calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
         }
     }
@@ -268,7 +308,7 @@ final class NodeReports {
 
     /** Polls the reporting nodes if that is due. Without {@code isNeeded}, it forgets all nodes. */
     void updateReports(Placement placement, boolean isNeeded) {
-        List<NodeDescriptor> nodes = isNeeded ? placement.getReportingNodes(getSpareCount()) : List.of();
+        List<NodeDescriptor> nodes = isNeeded ? placement.getReportingNodes(countPolledSpares(placement)) : List.of();
         // A check after a pause of this process says nothing about the time in between.
         long elapsedMillis = Math.min(POLL_INTERVAL_MILLIS, loop.getUptimeMillis() - lastUpdateMillis);
         lastUpdateMillis = loop.getUptimeMillis();
@@ -297,9 +337,11 @@ final class NodeReports {
                 .count();
     }
 
-    /** Returns how many spares are polled, which are those that may join the leaders at once if most of those are saturated. */
-    int getSpareCount() {
-        return (int) Math.max(1, countSaturatedNodes(1) / 2);
+    private int countPolledSpares(Placement placement) {
+        long strainedCount = entries.values().stream()
+                .filter(entry -> entry.strainedMillis > 0 && placement.getNodeWeight(entry.node.getId()) > 0)
+                .count();
+        return (int) Math.max(1, POLLED_SPARES_PER_STRAINED_LEADER * strainedCount);
     }
 
     Collection<Entry> getEntries() {

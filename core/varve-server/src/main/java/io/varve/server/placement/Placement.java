@@ -32,6 +32,11 @@ final class Placement {
     /** Bounds the nodes that receive one leader's log and probe it continuously. */
     private static final int MAX_STANDBY_COUNT = 8;
 
+    /** A spare is cold, so two of them share the load and the backlog of a failed leader. */
+    private static final int SPARE_STANDBY_COUNT = 2;
+
+    private static final double HEAVY_WEIGHT_FACTOR = 1.5;
+
     private final List<Member> members;
     private final List<ShardLeader> leaders;
     private final Map<String, Member> activeMembersById = new HashMap<>();
@@ -113,6 +118,13 @@ final class Placement {
     /** Returns the weight of all shards, as a share of the capacity of the leader set. */
     double getMeanUtilization() {
         return meanUtilization;
+    }
+
+    /** Returns whether node {@code nodeId} has more weight than balancing and the share of one failed peer explain. */
+    boolean hasFarMoreLoadThanPeers(String nodeId) {
+        long weight = getNodeWeight(nodeId);
+        PeerMedians weights = new PeerMedians(nodeWeights.values().stream().mapToLong(Long::longValue));
+        return (double) weight > HEAVY_WEIGHT_FACTOR * (double) weights.getPeerMedian(weight, Integer.MAX_VALUE);
     }
 
     long getMeanLoad() {
@@ -251,15 +263,36 @@ final class Placement {
         for (ShardLeader leader : leaders) {
             if (leader.getNode().getId().equals(leaderId)) {
                 // A leader outside the set is about to hand over, which a new standby would only delay.
-                boolean isPinned = isInLeaderSet(leader.getStandbyId()) && !(isRebalanced && isInLeaderSet(leaderId));
+                boolean isPinned = isQualifiedStandby(leader.getStandbyId()) && !(isRebalanced && isInLeaderSet(leaderId));
                 balancer.addShard(leader.getShard(), getWeight(leader), leader.getStandbyId(), isPinned);
             }
         }
         return balancer.planMoves(getVariableWeight());
     }
 
+    /**
+     * The leaders together have room for the load of one more. With many leaders, the few standbys of a failed one would have too little of
+     * that room, and would be overloaded in turn.
+     */
+    private boolean usesSparesAsStandbys() {
+        return setMembers.size() > MAX_STANDBY_COUNT + 1
+                && SPARE_STANDBY_COUNT * leaderSet.getSpares().size() >= setMembers.size();
+    }
+
+    private boolean isQualifiedStandby(String nodeId) {
+        return activeMembersById.containsKey(nodeId) && isInLeaderSet(nodeId) != usesSparesAsStandbys();
+    }
+
     /** Prefers nodes that have half of the usual weight, because a new process is slow. Each leader has its own order, so that the shards of several failed leaders do not meet on one node. */
     private List<Member> listStandbys(String leaderId) {
+        if (usesSparesAsStandbys()) {
+            List<Member> spares = leaderSet.getSpares();
+            // The first spares are the next to lead.
+            return spares.subList(spares.size() / 3, spares.size()).stream()
+                    .collect(Comparators.least(
+                            SPARE_STANDBY_COUNT,
+                            Comparator.comparing(Member::getNode, compareByHash(leaderId.hashCode()))));
+        }
         List<Member> others = setMembers.values().stream()
                 .filter(member -> !member.getNode().getId().equals(leaderId))
                 .sorted(Comparator.comparing(Member::getNode, compareByHash(leaderId.hashCode())))

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +31,9 @@ final class Planner {
     private static final long CALM_MILLIS = 500;
 
     /** How long a moved shard stays, and a leader is surplus before it becomes a spare. */
-    private static final long STAY_MILLIS = 60_000;
+    static final long STAY_MILLIS = 60_000;
 
-    /** After most leaders were saturated, their capacities are too high, and would soon gather the load on too few again. */
+    /** After a spare has relieved a leader, the capacities are too high, and would soon gather the load on too few again. */
     private static final long SATURATION_MEMORY_MILLIS = 600_000;
 
     /** After a change of leader that it did not order, the planner waits for further ones, and for their backlog. */
@@ -90,20 +91,15 @@ final class Planner {
                 .forEach(move -> startMove(move, placement));
     }
 
-    /** Returns the nodes that should lead: with spares if most are saturated, and without those that have long been surplus. */
+    /** Returns the nodes that should lead, which omits those that have long been surplus. */
     private List<Member> selectLeaders(Placement placement) {
         long nowMillis = loop.getUptimeMillis();
         LeaderSet leaderSet = placement.getLeaderSet();
-        List<Member> members = new ArrayList<>(leaderSet.getMembers());
-        long saturatedCount = reports.countSaturatedNodes(NodeReports.MIN_RELIEF_DELAY_MILLIS);
-        if (saturatedCount > 0 || leaderSet.getRequiredMembers().size() == members.size()) {
+        if (reports.countSaturatedNodes(NodeReports.MIN_RELIEF_DELAY_MILLIS) > 0
+                || leaderSet.getRequiredMembers().size() == leaderSet.getMembers().size()) {
             surplusMillis = Math.max(surplusMillis, nowMillis + STAY_MILLIS);
         }
-        if (2 * saturatedCount >= members.size()) {
-            leaderSet.getSpares().stream().limit(reports.getSpareCount()).forEach(members::add);
-            surplusMillis = nowMillis + SATURATION_MEMORY_MILLIS;
-        }
-        return nowMillis < surplusMillis ? members : leaderSet.getRequiredMembers();
+        return nowMillis < surplusMillis ? leaderSet.getMembers() : leaderSet.getRequiredMembers();
     }
 
     private NodeStatus getStatus(String id, Placement placement) {
@@ -116,7 +112,8 @@ final class Planner {
                 getCondition(id, placement),
                 acceptsShards,
                 movingIds.contains(id),
-                entry != null && entry.peakOverloadedCount > 1);
+                entry != null && entry.peakOverloadedCount > 1,
+                entry != null && entry.isStrained());
     }
 
     private Condition getCondition(String id, Placement placement) {
@@ -140,7 +137,11 @@ final class Planner {
         boolean isIdle = placement.isIdle();
         String donorId = move.donor().getId();
         String targetId = move.target().getId();
-        if (getCondition(donorId, placement) == Condition.OVERLOADED && hasNoHold(donorId)) {
+        boolean addsSpare = !placement.isInLeaderSet(targetId);
+        if (addsSpare) {
+            surplusMillis = loop.getUptimeMillis() + SATURATION_MEMORY_MILLIS;
+        }
+        if ((addsSpare || getCondition(donorId, placement) == Condition.OVERLOADED) && hasNoHold(donorId)) {
             LOGGER.info("Node {} is overloaded, so it gives shards to node {}", donorId, targetId);
             holds.computeIfAbsent(donorId, id -> Backoff.newExclusion(loop)).recordFailure();
         }
@@ -154,6 +155,7 @@ final class Planner {
 
         loop.callPeer(move.donor(), PeerRequest.newBuilder().setMoveShards(request), MOVE_TIMEOUT_MILLIS, response -> {
             view.mergeEntries(response.getPeer().getEntries());
+            Optional.ofNullable(reports.findEntry(donorId)).ifPresent(NodeReports.Entry::clearStrain);
             for (ShardLeader shard : move.shards()) {
                 pendingTargetIds.remove(shard.getShard());
                 if (!isIdle && view.getLeader(shard.getShard()).getEpoch() > shard.getEpoch()) {

@@ -348,8 +348,13 @@ final class ShardController {
         return isReady;
     }
 
+    /** Returns the time since this node learned of the current leader. */
+    long getEpochAgeMillis() {
+        return loop.getUptimeMillis() - leaderChangeMillis;
+    }
+
     boolean isEpochEstablished() {
-        return loop.getUptimeMillis() - leaderChangeMillis >= MIN_EPOCH_DURATION_MILLIS;
+        return getEpochAgeMillis() >= MIN_EPOCH_DURATION_MILLIS;
     }
 
     boolean canStartHandover() {

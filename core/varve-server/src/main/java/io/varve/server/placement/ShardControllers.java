@@ -81,6 +81,13 @@ final class ShardControllers {
         return controllers.stream().anyMatch(ShardController::isTakingOverFromPeer);
     }
 
+    /** Returns whether node {@code nodeId} leads a shard whose leader has changed within {@link Planner#STAY_MILLIS}. */
+    boolean hasNewShard(String nodeId) {
+        return controllers.stream()
+                .anyMatch(controller -> controller.getLeader().getNode().getId().equals(nodeId)
+                        && controller.getEpochAgeMillis() < Planner.STAY_MILLIS);
+    }
+
     LeadershipCounts getCounts() {
         return controllers.stream()
                 .map(ShardController::getCounts)

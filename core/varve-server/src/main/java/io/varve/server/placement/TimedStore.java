@@ -53,7 +53,7 @@ public final class TimedStore extends ForwardingObjectStore {
         return linkMeter.updateEstimate(
                 loop.getUptimeMillis(),
                 getMedianMillis(),
-                loop.getThreadPressure().getLevel() >= 1);
+                loop.getThreadPressure().getLevel() > 0);
     }
 
     void clearLinkMeasurement() {

@@ -3,12 +3,14 @@ package io.varve.server.routing;
 import io.varve.protocol.Failures;
 import io.varve.protocol.NodeIdentities;
 import io.varve.protocol.Transport;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -81,6 +83,13 @@ final class LeaderCaller {
         return transport
                 .send(standby.address(), markForwarded(request, standby), STANDBY_TIMEOUT_NANOS)
                 .thenApply(response -> verifyResponder(standby, response));
+    }
+
+    /** Returns whether {@code node} answers a request that passes no queue, within the timeout of {@link #readFromStandby}. */
+    CompletableFuture<Boolean> probeNode(Destination node) {
+        return transport
+                .send(node.address(), markForwarded(Requests.newProbe(List.of()), node), STANDBY_TIMEOUT_NANOS)
+                .thenApply(Response::hasCluster);
     }
 
     /** Makes exactly one attempt. */

@@ -28,6 +28,9 @@ final class RoutedRead {
     /** A standby forwards to a leader that it reaches. Two nodes with outdated views must not forward to each other. */
     private static final int MAX_FORWARD_COUNT = 2;
 
+    private static final Response BUSY_STANDBY_RESPONSE =
+            Failures.newOverloadResponse("The shard has no leader that answers, and its standby is busy");
+
     /** A leader, a standby, or else this node's replica. */
     private record Target(Destination leader, Destination standby) {
         static final Target REPLICA = new Target(Destination.UNKNOWN, Destination.LOCAL);
@@ -95,14 +98,19 @@ final class RoutedRead {
         if (result.isDone() || !pendingTargets.add(target)) {
             return;
         }
+        CompletableFuture<Boolean> isReachable = target.standby().isRemote()
+                ? leaderCaller.probeNode(target.standby())
+                : CompletableFuture.completedFuture(false);
         sendRequest(target).exceptionally(ErrorResponses::describeError).thenAccept(response -> {
             pendingTargets.remove(target);
             // A takeover by this node interrupts its replica.
             if (isFinal(response)
                     || (target.equals(Target.REPLICA) && !Failures.hasCode(response, FailureCode.LEADERSHIP_LOST))) {
                 result.complete(response);
+            } else if (Failures.hasCode(response, FailureCode.TIMEOUT) && isReachable.getNow(false)) {
+                // Every node has reads of this shard. If they all replayed its log beside a busy standby, the store would collapse.
+                result.complete(BUSY_STANDBY_RESPONSE);
             } else {
-
                 eventLoop.schedule(
                         target.leader().isPartitioned() ? 0 : FAILURE_HOLD_NANOS, () -> askNextTarget(target));
             }
