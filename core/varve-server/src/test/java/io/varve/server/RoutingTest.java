@@ -10,6 +10,7 @@ import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.InternalContext;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.NodeIdentity;
@@ -19,8 +20,11 @@ import io.varve.protocol.v1.Response;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
 import io.varve.testkit.MessageFault;
+import io.varve.testkit.SimulatedProcess;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +99,39 @@ class RoutingTest {
         assertThat(Duration.ofNanos(cluster.environment.nanoTime() - startNanos).toMillis())
                 .isBetween(1500L, 2000L);
         assertThat(rootReadCount).hasValue(0);
+    }
+
+    @Test
+    void onlyCandidatesReplayTheLogWhileTheStandbyIsBusy() {
+        cluster = VirtualCluster.startBalanced(1, 12, 12);
+        database = cluster.createDatabaseOn(0);
+        CommitReceipt receipt = commitUncompressed(generateBytes(100)).getReceipt();
+        cluster.runSeconds(1);
+        String rootKey = "shards/" + Requests.getShard(database, cluster.shardCount) + "/root";
+        Set<SimulatedProcess> rootReaders = new HashSet<>();
+        cluster.testbed.store().getFaults().addObserver(request -> {
+            if (request.operation() == Operation.GET && request.key().equals(rootKey)) {
+                rootReaders.add(request.sender());
+            }
+        });
+        // No takeover ends, and no replica answers.
+        cluster.processes.values().forEach(process -> process.isHangingKey = key -> key.startsWith("streams/"));
+        cluster.getProcess(0).kill();
+        cluster.runSeconds(1);
+
+        Request read = Request.newBuilder()
+                .setDatabase(database)
+                .setGetSnapshot(GetSnapshot.getDefaultInstance())
+                .build();
+        cluster.processes.values().stream()
+                .filter(VirtualProcess::isAlive)
+                .forEach(process -> process.node.handle(read));
+        cluster.runSeconds(5);
+
+        assertThat(rootReaders).hasSizeBetween(1, 3);
+        cluster.processes.values().forEach(process -> process.isHangingKey = key -> false);
+        cluster.runSeconds(15);
+        assertThat(readBlock(5, receipt).hasBlockContent()).isTrue();
     }
 
     @ParameterizedTest

@@ -24,8 +24,12 @@ final class MembersWorkload extends Workload {
     private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(10);
 
     /** The optimizing compilers of ten nodes on each core would use all CPU time for minutes. */
-    private static final List<String> NODE_JVM_OPTIONS =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:G1HeapRegionSize=2m", "-XX:-UseTransparentHugePages");
+    private static final List<String> NODE_JVM_OPTIONS = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-BytecodeVerificationRemote",
+            "-XX:G1HeapRegionSize=2m",
+            "-XX:-UseTransparentHugePages");
 
     @Option(
             names = "--idle-duration",

@@ -1,5 +1,8 @@
 package io.varve.server.membership;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /** Predicts from the recent changes of a view's members whether more will follow. Confined to the control loop. */
 public final class MemberChanges {
     /** Joins that are at most this far apart belong to one series. */
@@ -7,7 +10,14 @@ public final class MemberChanges {
     /** Bounds the time for which new nodes stay idle while others keep joining. */
     private static final long MAX_SERIES_MILLIS = 60_000;
 
+    private static final long REFUTATION_MEMORY_MILLIS = 30_000;
+
+    /** The nodes that return at the end of one partition or pause do so within this time. */
+    private static final long MIN_REFUTATION_INTERVAL_MILLIS = 1000;
+
     private final ControlLoop loop;
+    private final Map<String, Long> refutationMillisById = new HashMap<>();
+    private long nextRefutationMillis;
     private long lastChangeMillis;
     private long seriesStartMillis;
     private long lastJoinMillis;
@@ -25,6 +35,21 @@ public final class MemberChanges {
             }
             lastJoinMillis = lastChangeMillis;
         }
+    }
+
+    /** Records that the leader {@code id} was declared unreachable, and yet is running. */
+    void recordRefutation(String id) {
+        long nowMillis = loop.getUptimeMillis();
+        if (nowMillis >= nextRefutationMillis) {
+            nextRefutationMillis = nowMillis + MIN_REFUTATION_INTERVAL_MILLIS;
+            refutationMillisById.put(id, nowMillis);
+        }
+    }
+
+    /** Returns how many leaders have recently refuted a suspicion, on separate occasions. */
+    int countRefutations() {
+        refutationMillisById.values().removeIf(millis -> loop.getUptimeMillis() - millis > REFUTATION_MEMORY_MILLIS);
+        return refutationMillisById.size();
     }
 
     /** Returns the time since a member last changed. */

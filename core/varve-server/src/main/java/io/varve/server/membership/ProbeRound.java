@@ -77,7 +77,7 @@ final class ProbeRound {
                 .addAllViewDigests(view.takeRepairDigests(target.getId()));
 
         loop.callPeer(target, PeerRequest.newBuilder().setProbe(probe), holdMillis + timeoutMillis, response -> {
-            view.mergeEntries(response.getPeer().getEntries());
+            view.mergeRepair(response.getPeer().getEntries());
             if (!isFinished && isConnectionFailure(response)) {
                 disconnectListener.run();
             }

@@ -57,7 +57,12 @@ final class Evictor {
     private long nextAttemptMillis;
 
     /** {@code hasNewShard} selects the ids of the nodes that have received a shard recently. */
-    Evictor(ControlLoop loop, ClusterView view, Heartbeat heartbeat, NodeReports reports, Predicate<String> hasNewShard) {
+    Evictor(
+            ControlLoop loop,
+            ClusterView view,
+            Heartbeat heartbeat,
+            NodeReports reports,
+            Predicate<String> hasNewShard) {
         this.hasNewShard = hasNewShard;
         this.loop = loop;
         this.view = view;
@@ -140,13 +145,13 @@ final class Evictor {
     }
 
     /**
-     * A node that does its usual work under far more load than its peers may be slow for that reason alone. If it has received
+     * A node with far more load than its peers may be slow, and even lose throughput, for that reason alone. If it has received
      * a shard recently, the previous leader was probably slow too, and an eviction would send that shard in a circle.
      */
     private boolean isEvictionDue(NodeReports.Entry entry, Placement placement) {
         String id = entry.node.getId();
         boolean hasReliefFailed = entry.outlierMillis >= entry.getReliefDelayMillis() + RELIEF_TIMEOUT_MILLIS;
-        if (placement.hasFarMoreLoadThanPeers(id) && !entry.isSlowed()) {
+        if (placement.hasFarMoreLoadThanPeers(id)) {
             return hasReliefFailed && !hasNewShard.test(id);
         }
         return hasReliefFailed || entry.degradedMillis >= MIN_OUTLIER_MILLIS;

@@ -117,14 +117,15 @@ record MovePlan(
         }
     }
 
-    /** The heaviest shard stays while there are others. Alone, it tries another host, unless it has just come from one. */
+    /** The heaviest shard stays while there are others. Alone, it tries another host, unless it has just come from one or would fill any. */
     private List<ShardLeader> selectRelief(String donorId) {
         List<ShardLeader> shards = placement.getShards().stream()
                 .filter(shard -> shard.getNode().getId().equals(donorId))
                 .sorted(Comparator.comparingLong(placement::getWeight).reversed())
                 .toList();
         if (shards.size() == 1) {
-            return wasMovedRecently.test(shards.get(0).getShard()) ? List.of() : shards;
+            boolean fillsAnyNode = (double) placement.getWeight(shards.get(0)) > placement.getCapacity(donorId);
+            return fillsAnyNode || wasMovedRecently.test(shards.get(0).getShard()) ? List.of() : shards;
         }
         List<ShardLeader> selected = new ArrayList<>();
         long keptExcess = 0;

@@ -126,11 +126,6 @@ final class NodeReports {
             return hostDelayMillis + Math.max(report.getStoreWriteMs(), report.getExcessLogStallMs());
         }
 
-        /** Returns whether it confirms less than half of its usual decisions. */
-        boolean isSlowed() {
-            return report.getSlowed();
-        }
-
         String describeDelay() {
             return "round trip %d ms, thread wait %d ms, store write %d ms, log stall %d ms"
                     .formatted(

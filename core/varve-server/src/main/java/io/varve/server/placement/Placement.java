@@ -263,7 +263,8 @@ final class Placement {
         for (ShardLeader leader : leaders) {
             if (leader.getNode().getId().equals(leaderId)) {
                 // A leader outside the set is about to hand over, which a new standby would only delay.
-                boolean isPinned = isQualifiedStandby(leader.getStandbyId()) && !(isRebalanced && isInLeaderSet(leaderId));
+                boolean isPinned =
+                        isQualifiedStandby(leader.getStandbyId()) && !(isRebalanced && isInLeaderSet(leaderId));
                 balancer.addShard(leader.getShard(), getWeight(leader), leader.getStandbyId(), isPinned);
             }
         }

@@ -11,7 +11,6 @@ import io.varve.server.membership.ControlLoop;
 import io.varve.server.placement.MovePlan.Condition;
 import io.varve.server.placement.MovePlan.Move;
 import io.varve.server.placement.MovePlan.NodeStatus;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +95,8 @@ final class Planner {
         long nowMillis = loop.getUptimeMillis();
         LeaderSet leaderSet = placement.getLeaderSet();
         if (reports.countSaturatedNodes(NodeReports.MIN_RELIEF_DELAY_MILLIS) > 0
-                || leaderSet.getRequiredMembers().size() == leaderSet.getMembers().size()) {
+                || leaderSet.getRequiredMembers().size()
+                        == leaderSet.getMembers().size()) {
             surplusMillis = Math.max(surplusMillis, nowMillis + STAY_MILLIS);
         }
         return nowMillis < surplusMillis ? leaderSet.getMembers() : leaderSet.getRequiredMembers();

@@ -2,8 +2,8 @@ package io.varve.server.routing;
 
 import io.varve.protocol.Failures;
 import io.varve.protocol.NodeIdentities;
-import io.varve.protocol.Transport;
 import io.varve.protocol.Requests;
+import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;

@@ -108,7 +108,8 @@ final class RoutedRead {
                     || (target.equals(Target.REPLICA) && !Failures.hasCode(response, FailureCode.LEADERSHIP_LOST))) {
                 result.complete(response);
             } else if (Failures.hasCode(response, FailureCode.TIMEOUT) && isReachable.getNow(false)) {
-                // Every node has reads of this shard. If they all replayed its log beside a busy standby, the store would collapse.
+                // Every node has reads of this shard. If they all replayed its log beside a busy standby, the store
+                // would collapse.
                 result.complete(BUSY_STANDBY_RESPONSE);
             } else {
                 eventLoop.schedule(
