@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Keeps a {@link ClusterView} current, and decides whether a node counts as failed. Confined to the control loop. */
 public final class Membership {
@@ -71,8 +72,10 @@ public final class Membership {
 
     /** Returns whether some node may be running whose gossip does not reach this one. */
     public boolean isPartitionPossible() {
-        return !view.getUnreachableNodes().isEmpty()
-                || !detector.getSuspectedIds().isEmpty();
+        return Stream.concat(
+                        view.getUnreachableNodes().stream().map(NodeDescriptor::getId),
+                        detector.getSuspectedIds().stream())
+                .anyMatch(id -> !detector.isExitConfirmed(id));
     }
 
     public boolean isDiscoveryComplete() {

@@ -36,6 +36,9 @@ final class ShardAnnouncer {
     private final Set<String> knownStandbyIds = new HashSet<>();
     private long lastSampleMillis;
 
+    /** The lowest mean load of the leaders since the standbys were last balanced by weight. */
+    private long balancedLoad;
+
     ShardAnnouncer(ControlLoop loop, ClusterView view, int shardCount) {
         this.loop = loop;
         this.view = view;
@@ -52,18 +55,25 @@ final class ShardAnnouncer {
         }
     }
 
-    /** Moves one standby to a node that has joined. A new standby needs the log and the index pages, so load alone moves none. */
+    /**
+     * Moves one standby, until they are balanced. A new standby needs the log and the index pages, so that begins only when a node has
+     * joined or the load has doubled, and pauses under pressure.
+     */
     private void rebalanceStandby(Placement placement) {
         String nodeId = view.getSelf().getId();
         Set<String> eligibleIds = placement.listStandbyIds(nodeId);
         knownStandbyIds.retainAll(eligibleIds);
-        if (!knownStandbyIds.equals(eligibleIds) && loop.getThreadPressure().getLevel() == 0) {
+        long load = placement.getMeanLoad();
+        balancedLoad = Math.min(balancedLoad, load);
+        boolean hasLoadDoubled = load > 2 * balancedLoad;
+        if ((hasLoadDoubled || !knownStandbyIds.equals(eligibleIds)) && loop.getThreadPressure().getLevel() == 0) {
             placement.planStandbys(nodeId, true).entrySet().stream()
-                    .filter(move -> !knownStandbyIds.contains(move.getValue().getId()))
+                    .filter(move -> hasLoadDoubled || !knownStandbyIds.contains(move.getValue().getId()))
                     .findFirst()
-                    .ifPresentOrElse(
-                            move -> announceStandby(move.getKey(), move.getValue()),
-                            () -> knownStandbyIds.addAll(eligibleIds));
+                    .ifPresentOrElse(move -> announceStandby(move.getKey(), move.getValue()), () -> {
+                        knownStandbyIds.addAll(eligibleIds);
+                        balancedLoad = hasLoadDoubled ? load : balancedLoad;
+                    });
         }
     }
 

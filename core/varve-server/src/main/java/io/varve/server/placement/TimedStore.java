@@ -53,7 +53,7 @@ public final class TimedStore extends ForwardingObjectStore {
         return linkMeter.updateEstimate(
                 loop.getUptimeMillis(),
                 getMedianMillis(),
-                loop.getThreadPressure().getLevel() > 0);
+                loop.getThreadPressure().getWaitNanos() >= NodeReports.STRAIN_WAIT_NANOS);
     }
 
     void clearLinkMeasurement() {
