@@ -55,7 +55,7 @@ final class SpeculationBudget {
         // A process under pressure has few writes in flight, so their delayed hedges cost little and matter most.
         boolean isCheap = request.isWrite() && request.priority() == Priority.FOREGROUND;
         return Doubles.min(
-                isCheap ? 1 : 1 - threadPressure.getLevel(), storeShare, 1 - congestion.getPressure(request));
+                isCheap ? 1 : 1 - threadPressure.getPeakLevel(), storeShare, 1 - congestion.getPressure(request));
     }
 
     synchronized boolean tryAcquireHedge(RequestClass request) {

@@ -28,12 +28,17 @@ public final class ThreadPressure {
     /** One pause of the process delays much work for long, and says little about the next second. */
     private static final long MAX_SAMPLE_NANOS = 6 * HIGH_NANOS;
 
+    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final LongSupplier clockNanos;
     private final int threadCount;
     private final AtomicInteger busyQueueCount = new AtomicInteger();
 
     @GuardedBy("this")
     private final Map<Source, DecayingMean> means = new EnumMap<>(Source.class);
+
+    @GuardedBy("this")
+    private final Map<Source, DecayingMean> recentMeans = new EnumMap<>(Source.class);
 
     /** {@code threadCount} is the number of event loops that can run at once. */
     public ThreadPressure(LongSupplier clockNanos, int threadCount) {
@@ -50,24 +55,40 @@ public final class ThreadPressure {
     public void recordWait(Source source, long waitNanos) {
         boolean hasIdleThread = source == Source.ADMISSION && busyQueueCount.get() < threadCount;
         long nowNanos = clockNanos.getAsLong();
+        double sample = hasIdleThread ? 0 : (double) Math.min(waitNanos, MAX_SAMPLE_NANOS);
         synchronized (this) {
-            means.computeIfAbsent(source, ignored -> new DecayingMean(nowNanos))
-                    .addSample(hasIdleThread ? 0 : (double) Math.min(waitNanos, MAX_SAMPLE_NANOS), nowNanos);
+            means.computeIfAbsent(source, ignored -> new DecayingMean(nowNanos)).addSample(sample, nowNanos);
+            recentMeans
+                    .computeIfAbsent(source, ignored -> new DecayingMean(nowNanos, RECENT_NANOS))
+                    .addSample(sample, nowNanos);
         }
     }
 
     /** Returns the mean wait of about the last second. */
     public synchronized long getWaitNanos() {
+        return findMaxMean(means);
+    }
+
+    /** Returns 0 up to {@link #LOW_NANOS}, and rises to 1 at {@link #HIGH_NANOS}. */
+    public double getLevel() {
+        return computeLevel(getWaitNanos());
+    }
+
+    /** Like {@link #getLevel}, but it rises within a tenth of a second, as at the start of a takeover. It suits decisions that are cheap to revise. */
+    public synchronized double getPeakLevel() {
+        return computeLevel(Math.max(findMaxMean(means), findMaxMean(recentMeans)));
+    }
+
+    private long findMaxMean(Map<Source, DecayingMean> sourceMeans) {
         long nowNanos = clockNanos.getAsLong();
         double maxNanos = 0;
-        for (DecayingMean mean : means.values()) {
+        for (DecayingMean mean : sourceMeans.values()) {
             maxNanos = Math.max(maxNanos, mean.getMean(nowNanos));
         }
         return (long) maxNanos;
     }
 
-    /** Returns 0 up to {@link #LOW_NANOS}, and rises to 1 at {@link #HIGH_NANOS}. */
-    public double getLevel() {
-        return Math.max(0, Math.min(1, (double) (getWaitNanos() - LOW_NANOS) / (HIGH_NANOS - LOW_NANOS)));
+    private static double computeLevel(long waitNanos) {
+        return Math.max(0, Math.min(1, (double) (waitNanos - LOW_NANOS) / (HIGH_NANOS - LOW_NANOS)));
     }
 }

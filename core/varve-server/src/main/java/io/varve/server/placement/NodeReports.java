@@ -46,7 +46,7 @@ final class NodeReports {
     static final long MIN_RELIEF_DELAY_MILLIS = 3000;
 
     /** A leader with this wait has a p99 of several store writes, and no room for a burst. */
-    static final long STRAIN_WAIT_NANOS = ThreadPressure.HIGH_NANOS / 2;
+    private static final long STRAIN_WAIT_NANOS = ThreadPressure.HIGH_NANOS / 2;
 
     /** Outlasts the backlog of most takeovers. */
     private static final long MIN_STRAIN_MILLIS = 1500;

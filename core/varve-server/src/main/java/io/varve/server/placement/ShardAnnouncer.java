@@ -66,9 +66,11 @@ final class ShardAnnouncer {
         long load = placement.getMeanLoad();
         balancedLoad = Math.min(balancedLoad, load);
         boolean hasLoadDoubled = load > 2 * balancedLoad;
-        if ((hasLoadDoubled || !knownStandbyIds.equals(eligibleIds)) && loop.getThreadPressure().getLevel() == 0) {
+        if ((hasLoadDoubled || !knownStandbyIds.equals(eligibleIds))
+                && loop.getThreadPressure().getLevel() == 0) {
             placement.planStandbys(nodeId, true).entrySet().stream()
-                    .filter(move -> hasLoadDoubled || !knownStandbyIds.contains(move.getValue().getId()))
+                    .filter(move -> hasLoadDoubled
+                            || !knownStandbyIds.contains(move.getValue().getId()))
                     .findFirst()
                     .ifPresentOrElse(move -> announceStandby(move.getKey(), move.getValue()), () -> {
                         knownStandbyIds.addAll(eligibleIds);

@@ -53,7 +53,7 @@ public final class TimedStore extends ForwardingObjectStore {
         return linkMeter.updateEstimate(
                 loop.getUptimeMillis(),
                 getMedianMillis(),
-                loop.getThreadPressure().getWaitNanos() >= NodeReports.STRAIN_WAIT_NANOS);
+                loop.getThreadPressure().getLevel() >= 1);
     }
 
     void clearLinkMeasurement() {
