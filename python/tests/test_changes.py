@@ -179,6 +179,45 @@ def test_staged_replacement_tries_again(
     assert cluster.run_command("transaction", "list", database.name)["transactions"] == []
 
 
+@pytest.mark.parametrize("row_count", [3000, 8192])
+def test_delete_commits_at_once_beside_an_upsert(
+    database: varve.Database, monkeypatch: pytest.MonkeyPatch, row_count: int
+) -> None:
+    table, other = database.get_table("t"), database.get_table("t")
+    table.append(create_large_rows(range(row_count)))
+    table.append(create_large_rows(range(10_000, 10_005)))
+    other.upsert({"id": [2], "payload": [b"new"]}, ["id"])
+    upserted_ids = [1, 1001, row_count - 1, 10_003]
+    commits = run_before_commit(monkeypatch, lambda: other.upsert({"id": upserted_ids, "payload": 4 * [b"new"]}, "id"))
+
+    table.delete("id % 1000 = 0")
+
+    assert sum(bool(request.commit.changes[0].removed_block_ids) for request in commits) == 1
+    rows = read_rows(database)
+    assert [row[0] for row in rows] == [n for n in [*range(row_count), *range(10_000, 10_005)] if n % 1000]
+    assert [row[0] for row in rows if row[1] == b"new"] == sorted([2, *upserted_ids])
+
+
+def test_order_column_keeps_the_newest_rows(database: varve.Database, monkeypatch: pytest.MonkeyPatch) -> None:
+    table, other = database.get_table("t"), database.get_table("t")
+    first = table.upsert({"id": [1, 2, 2, 3, 4], "value": [5, 5, 4, 5, 5]}, ["id"], order_column="VALUE")
+    run_before_commit(monkeypatch, lambda: other.upsert({"id": [4], "value": [9]}, ["id"], order_column="value"))
+    rows = {"id": [1, 2, 3, 3, 4, 5], "value": [4, 5, 7, 6, 8, 0]}
+
+    result = table.upsert(rows, ["id"], order_column="value", idempotency_key="key")
+
+    assert (first.skipped_row_count, result.deleted_row_count, result.skipped_row_count) == (1, 2, 3)
+    assert read_rows(database) == [(1, 5), (2, 5), (3, 7), (4, 9), (5, 0)]
+    replay = table.upsert(rows, ["id"], order_column="value", idempotency_key="key")
+    assert replay == dataclasses.replace(result, replayed=True)
+    assert table.upsert({"id": [1], "value": [0]}, ["id"], order_column="value").skipped_row_count == 1
+    assert table.upsert({"id": [1], "value": [0]}, ["id"], order_column="id").deleted_row_count == 1
+    with pytest.raises(varve.InvalidRequestError, match="null in the order column"):
+        table.upsert({"id": [1], "value": [None]}, ["id"], order_column="value")
+    with pytest.raises(ValueError, match="order_column is"):
+        table.upsert({"id": [1], "value": [1]}, ["id"], order_column="other")
+
+
 def test_delete_refuses_swapped_columns(database: varve.Database, monkeypatch: pytest.MonkeyPatch) -> None:
     table = database.get_table("t")
     table.append({"id": [1, 2], "value": [2, 1]})

@@ -91,6 +91,7 @@ def page_row_counts(monkeypatch: pytest.MonkeyPatch) -> list[int]:
         ("SELECT text, sum(amount) FROM orders JOIN range(9) r(id) USING (id) WHERE id < 5 GROUP BY 1", [], 2, 1),
         ("SELECT max(ts) FROM orders", [], 1, 1),
         ("FROM orders ORDER BY ts DESC LIMIT 20", [], 20, 1),
+        ("FROM orders WHERE unsigned > 1 AND text <> 'a' ORDER BY ts DESC LIMIT 20", [], 20, 2),
         ("FROM orders WHERE ts > now() + INTERVAL 100 YEAR", [], 0, 0),
     ],
 )
@@ -103,6 +104,27 @@ def test_reads_only_needed_blocks(
     max_block_count: int,
 ) -> None:
     assert orders.sql(query, parameters).to_arrow().num_rows == row_count
+    assert len(page_row_counts) <= max_block_count
+
+
+@pytest.mark.parametrize(
+    ("query", "max_block_count"),
+    [
+        ("FROM events JOIN calendar ON ts::DATE = day WHERE label = 'day-7'", 4),
+        ("FROM calendar, events WHERE ts::DATE = day AND label = 'day-7'", 4),
+        ("FROM events WHERE number IN (SELECT number FROM calendar WHERE label = 'day-7')", 2),
+    ],
+)
+def test_keys_of_a_small_table_skip_blocks(
+    database: varve.Database, page_row_counts: list[int], query: str, max_block_count: int
+) -> None:
+    days = [START + dt.timedelta(days=number) for number in range(20)]
+    for number, day in enumerate(days):
+        database.get_table("events").append(pa.table({"ts": [day + dt.timedelta(hours=5)], "number": [number]}))
+    calendar = {"day": [day.date() for day in days], "number": pa.array(range(20), pa.int32())}
+    database.get_table("calendar").append(pa.table({**calendar, "label": [f"day-{number}" for number in range(20)]}))
+
+    assert database.sql(f"SELECT ts {query}").to_arrow()["ts"].to_pylist() == [days[7] + dt.timedelta(hours=5)]
     assert len(page_row_counts) <= max_block_count
 
 
@@ -146,6 +168,7 @@ def test_skipping_changes_no_answer(orders: varve.Database) -> None:
             (f"WHERE {operand} BETWEEN ? AND ? OR id = 4500", [first, second]),
             (f"WHERE {operand} IN (?, ?) AND id > ?", [first, second, 2999.5]),
             (f"ORDER BY {operand} {generator.choice(['DESC', 'ASC', 'NULLS FIRST'])}, id LIMIT ?", [30]),
+            (f"WHERE {operand} {generator.choice(['=', '<', '>=', '<>'])} ? ORDER BY id DESC LIMIT 600", [first]),
         ]
         clause, parameters = generator.choice(clauses)
         query = f"SELECT count(*), sum(id)::BIGINT FROM (SELECT id FROM orders {clause})"

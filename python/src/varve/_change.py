@@ -20,6 +20,7 @@ from varve.v1.prepare_pb2 import ChangeSchema
 from varve.v1.service_pb2 import Request, Response
 
 _MAX_ATTEMPT_COUNT = 100
+_MAX_IMMEDIATE_ATTEMPT_COUNT = 16
 _MAX_BACKOFF_SECONDS = 2
 
 
@@ -35,13 +36,15 @@ class Change(TableJob, abc.ABC):
         self._job = job
         self._table = commit.changes[0].table
         self._template = commit
+        self._has_copied_blocks = False
+        """Of the last attempt."""
         offsets = [(offset.name, offset.expected_value, offset.value) for offset in commit.offsets]
         # A key stores the digest forever, so this text must not change between releases.
         self._digest = xxhash.xxh3_128_digest(json.dumps([self._table, offsets, *arguments]).encode())
 
     @abc.abstractmethod
-    async def _prepare_commit(self, state: TableState, commit: Commit) -> int:
-        """Completes `commit` for the table in `state`, and returns the number of rows that it deletes."""
+    async def _prepare_commit(self, state: TableState, commit: Commit) -> Sequence[int]:
+        """Completes `commit` for the table in `state`, and returns the row counts of its `ChangeResult`."""
 
     async def _release_resources(self, is_applied: bool) -> None:
         """`is_applied` tells whether the commit of this run's last attempt made the version."""
@@ -79,6 +82,9 @@ class Change(TableJob, abc.ABC):
             response = await self._job.send_attempt(request)
             if not is_unrecorded_conflict(response.failure) or attempt_count == _MAX_ATTEMPT_COUNT:
                 return await self._finish_run(request, response)
+            if not self._has_copied_blocks and attempt_count <= _MAX_IMMEDIATE_ATTEMPT_COUNT:
+                # The next attempt copies nothing either. A delay would only favor the writers that came later.
+                continue
             # Of the writers that start an attempt on one block together, only one can succeed.
             max_delay = min(_MAX_BACKOFF_SECONDS, (time.monotonic() - start_time) * min(attempt_count - 1, 8))
             await asyncio.sleep(random.uniform(0, max_delay))
@@ -88,14 +94,14 @@ class Change(TableJob, abc.ABC):
         while True:
             request = Request(commit=self._template)
             try:
-                deleted_row_count = await self._prepare_commit(await self._read_latest_table(), request.commit)
+                row_counts = await self._prepare_commit(await self._read_latest_table(), request.commit)
             except VersionExpiredError:
                 if (remaining_count := remaining_count - 1) == 0:
                     raise
                 continue
             request.job.retries_conflicts = True
             request.job.summary.arguments_digest = self._digest
-            request.job.summary.result.append(deleted_row_count)
+            request.job.summary.result.extend(row_counts)
             return request
 
     async def _finish_run(self, request: Request, response: Response) -> ChangeResult:
@@ -126,11 +132,11 @@ class SchemaChange(Change):
         super().__init__(job, commit, [kind, change.column, value])
         self._change = change
 
-    async def _prepare_commit(self, state: TableState, commit: Commit) -> int:
+    async def _prepare_commit(self, state: TableState, commit: Commit) -> Sequence[int]:
         self._check_table_exists(state)
         self._change.table_metadata = state.metadata
         change = commit.changes[0]
         change.metadata = (await self._send_read(Request(change_schema=self._change))).changed_table.metadata
         change.expected_metadata = state.metadata
         change.metadata_required = True
-        return 0
+        return [0]

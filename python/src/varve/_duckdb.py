@@ -124,8 +124,8 @@ def plan_scans(
         cleanup.extend(f"RESET VARIABLE {variable}" for variable in variables)
     [(plan,)] = connection.execute("SELECT json_serialize_plan(?, optimize := true)", [query]).fetchall()
     connection.execute(";".join(cleanup))
-    for name, reader in readers.items():
-        complete_coroutine(reader.apply_plan(plan, stub_names[name]))
+    for reader in readers.values():
+        complete_coroutine(reader.apply_plan(plan, stub_names))
 
 
 def _bind_variables(

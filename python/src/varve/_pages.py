@@ -25,8 +25,8 @@ _MAX_PENDING_REQUEST_COUNT = 32
 _MAX_INLINE_BYTES = 256 << 10
 _MAX_NULL_BYTES = 16 << 20
 _MAX_PACKED_BLOCK_COUNT = 32
+# These are the node's limits.
 _MAX_PACKED_STORED_BYTES = 8 << 20
-# These two are the node's limits.
 _MAX_PACKED_BYTES = 12 << 20
 _MAX_PACKED_VALUE_COUNT = 2 << 20
 
@@ -65,6 +65,8 @@ class PageScan:
         self._has_text = any(map(is_text_type, schema.types))
         self._selected_share = 1.0
         """Of the rows of the last page's blocks."""
+        self._max_block_count = _MAX_PACKED_BLOCK_COUNT
+        """It falls once a node ends a page early, because the columns are larger than their share."""
 
     async def read_blocks(
         self, blocks: AsyncIterator[BlockRead]
@@ -78,6 +80,7 @@ class PageScan:
             row_count = sum(block.row_count for block in page.blocks[:block_count])
             self._selected_share = sum(map(len, batches)) / max(1, row_count)
             if block_count < len(page.blocks):
+                self._max_block_count = block_count
                 pages.appendleft(self._start_page(page.blocks[block_count:]))
             is_packed = self._is_packed(page.blocks[0])
             return page.blocks[0].group, iter(batches) if is_packed else _add_null_columns(batches, self._schema)
@@ -93,20 +96,21 @@ class PageScan:
 
     async def _join_blocks(self, blocks: AsyncIterator[BlockRead]) -> AsyncIterator[list[BlockRead]]:
         joined: list[BlockRead] = []
-        stored_bytes, page_bytes = 0, 0.0
+        stored_bytes = page_bytes = 0.0
         async for block in blocks:
             block_bytes = self._estimate_bytes(block) * self._selected_share
+            fetched_bytes = block.stored_size * (self._column_share if block.selection.HasField("head") else 1)
             if joined and (
-                len(joined) == _MAX_PACKED_BLOCK_COUNT
-                or stored_bytes + block.stored_size > _MAX_PACKED_STORED_BYTES
+                len(joined) >= self._max_block_count
+                or stored_bytes + fetched_bytes > _MAX_PACKED_STORED_BYTES
                 or page_bytes + block_bytes > _MAX_PACKED_BYTES
                 or block.group != joined[0].group
                 or not (self._is_packed(block) and self._is_packed(joined[0]))
             ):
                 yield joined
-                joined, stored_bytes, page_bytes = [], 0, 0.0
+                joined, stored_bytes, page_bytes = [], 0.0, 0.0
             joined.append(block)
-            stored_bytes += block.stored_size
+            stored_bytes += fetched_bytes
             page_bytes += block_bytes
         if joined:
             yield joined

@@ -7,6 +7,7 @@ from array import array
 from collections.abc import Sequence
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from varve._arrow import compute_max_row_count, convert_frame, serialize_chunks
 from varve._change import Change
@@ -20,8 +21,8 @@ from varve._scan import TableReader
 from varve._session import Session
 from varve._table_job import add_staged_block
 from varve._threads import run_in_thread
-from varve.v1.commit_pb2 import Commit, NewBlock, RowMarks, TableChange, TransactionHandle
-from varve.v1.prepare_pb2 import BlockRemoval, CopyRows, PlanUpsert
+from varve.v1.commit_pb2 import Commit, NewBlock, RowMarks, RowMove, TableChange, TransactionHandle
+from varve.v1.prepare_pb2 import BlockRemoval, CopyRows, PlanUpsert, UpsertPlan
 from varve.v1.rows_pb2 import EncodeRows
 from varve.v1.service_pb2 import Request, Response
 from varve.v1.transaction_pb2 import Batch, StageBatch
@@ -29,6 +30,8 @@ from varve.v1.transaction_pb2 import Batch, StageBatch
 _CONCURRENCY = 8
 _MAX_KEY_BYTES = 32 << 20
 _MAX_DECLARED_ROW_COUNT = 50_000
+_MAX_MOVE_COUNT = 4096
+_MAX_MOVE_ENTRY_COUNT = 1_000_000
 _MAX_INLINE_BYTES = 4 << 20
 _MAX_INLINE_BLOCK_COUNT = 500
 # Half of a full block. A compaction replaces only smaller ones, unless they have many marks.
@@ -54,13 +57,16 @@ class Rewrite(Change):
         commit: Commit,
         frame: Frame | None,
         key: Sequence[str] | None,
+        order_column: str | None,
         predicate: str | None,
     ) -> None:
         self._rows = None if frame is None else convert_frame(frame)
         self._names = () if self._rows is None else tuple(self._rows.schema.names)
         self._key_indexes = None if key is None else self._find_key_indexes(key)
+        self._order_index = None if order_column is None else self._find_order_index(order_column)
         fingerprint = compute_fingerprint(b"", self._rows) if self._rows is not None and job.is_repeatable else None
-        super().__init__(job, commit, ["rewrite", self._names, self._key_indexes, predicate, fingerprint])
+        arguments = ["rewrite", self._names, self._key_indexes, self._order_index, predicate, fingerprint]
+        super().__init__(job, commit, arguments)
         self.byte_count = 0 if self._rows is None else self._rows.nbytes
         self._session = session
         self._bindings = bindings
@@ -77,8 +83,12 @@ class Rewrite(Change):
         """By block id and version of its marks: the number of matching rows, and `BlockRemoval.deleted_rows`."""
         self._staged = TableChange()
         self._batch_count = 0
-        self._staged_copies: set[bytes] = set()
+        self._staged_copies: list[bytes] = []
         self._declared_rows: dict[bytes, Sequence[int]] = {}
+        self._moves: dict[bytes, bytes] = {}
+        self._copy_row_counts: dict[bytes, list[int]] = {}
+        self._skipped_rows: bytes | None = None
+        """`UpsertPlan.skipped_rows` of the rows that are encoded."""
         self._pending_rows: list[NewBlock] = []
         self._pending_copies: dict[bytes, Sequence[NewBlock]] = {}
 
@@ -93,47 +103,57 @@ class Rewrite(Change):
             raise ValueError(f"The key columns have {size} bytes; the limit is {_MAX_KEY_BYTES}, so split the frame")
         return indexes
 
-    async def _prepare_commit(self, state: TableState, commit: Commit) -> int:
+    def _find_order_index(self, order_column: str) -> int:
+        names = [name.lower() for name in self._names]
+        if order_column.lower() not in names:
+            raise ValueError(f"order_column is '{order_column}'; expected one of the columns {list(self._names)}")
+        return names.index(order_column.lower())
+
+    async def _prepare_commit(self, state: TableState, commit: Commit) -> Sequence[int]:
         if self._rows is None:
             self._check_table_exists(state)
         names = self._bindings.map_names(self._names, state)
         self._bindings.bind_names(self._names, state)
         rows = None if self._rows is None else self._rows.rename_columns(list(names))
         if self._state.version < 0 or state[1:] != self._state[1:]:
-            await self._start_over(state, rows)
+            await self._start_over(state, rows, b"" if self._order_index is None else None)
         change = commit.changes[0]
+        skipped_rows = b""
         if rows is not None and self._key_indexes is not None:
-            removals, deleted_row_count = await self._plan_upsert(state, rows, self._key_indexes, change)
+            plan = await self._plan_upsert(state, rows, self._key_indexes)
+            change.MergeFrom(plan.change)
+            removals, deleted_row_count, skipped_rows = list(plan.removals), plan.replaced_row_count, plan.skipped_rows
         else:
             removals, deleted_row_count = await self._match_predicate(state) if state.metadata else ([], 0)
             if rows is not None:
                 # Without bounds, the replacement is ordered with every concurrent upsert and replacement.
                 change.no_insertion.since_version = state.version
-        if not self._staged_copies <= set(map(_identify_copy, removals)):
-            await self._start_over(state, rows)
+        if not set(self._staged_copies) <= set(map(_identify_copy, removals)) or skipped_rows != self._skipped_rows:
+            await self._start_over(state, rows, skipped_rows)
         await self._copy_blocks(state, removals)
         if rows is None and not removals:
             del commit.changes[:]
-            return 0
+            return [0]
         self._add_blocks(commit, removals)
         change.expected_metadata = state.metadata
         if not state.metadata:
             change.metadata = self._new_metadata
             change.metadata_required = True
-        return deleted_row_count
+        return [deleted_row_count, int.from_bytes(skipped_rows).bit_count()]
 
     async def _release_resources(self, is_applied: bool) -> None:
         self._is_released = True
         if self._handle is not None and not is_applied:
             await self._abort_transaction(self._handle)
 
-    async def _start_over(self, state: TableState, rows: pa.Table | None) -> None:
-        """Discards all work, and encodes `rows` for the schema of `state`."""
+    async def _start_over(self, state: TableState, rows: pa.Table | None, skipped_rows: bytes | None) -> None:
+        """Discards all work, and encodes `rows` for the schema of `state`, but none if `skipped_rows` is unknown."""
         if (handle := self._handle) is not None:
             self._handle = None
             await self._abort_transaction(handle)
         self._reset_work(TableState(version=-1))
         if rows is not None:
+            rows = rows.slice(0, 0) if skipped_rows is None else _omit_rows(rows, skipped_rows)
             chunks = serialize_chunks(rows, compute_max_row_count(tuple(rows.schema.names), state.metadata))
             while group := await run_in_thread(lambda: list(itertools.islice(chunks, _CONCURRENCY))):
                 requests = [
@@ -145,21 +165,21 @@ class Rewrite(Change):
                     self._pending_rows += response.encoded_rows.blocks
                 await self._stage_excess_blocks()
         self._state = state
+        self._skipped_rows = skipped_rows
 
-    async def _plan_upsert(
-        self, state: TableState, rows: pa.Table, key_indexes: list[int], change: TableChange
-    ) -> tuple[list[BlockRemoval], int]:
-        keys = rows.select(key_indexes)
+    async def _plan_upsert(self, state: TableState, rows: pa.Table, key_indexes: list[int]) -> UpsertPlan:
+        order_indexes = [] if self._order_index is None else [self._order_index]
+        keys = rows.select(list(dict.fromkeys(key_indexes + order_indexes)))
         upsert = PlanUpsert(
             version=state.version,
             table=self._table,
             table_metadata=state.metadata or self._new_metadata,
             columns=rows.schema.names,
             key_rows=serialize_chunks(keys, compute_max_row_count(tuple(keys.schema.names), state.metadata)),
+            order_column=None if self._order_index is None else rows.schema.names[self._order_index],
+            is_order_column_in_key=self._order_index in key_indexes,
         )
-        plan = (await self._send_read(Request(plan_upsert=upsert))).upsert_plan
-        change.MergeFrom(plan.change)
-        return list(plan.removals), plan.replaced_row_count
+        return (await self._send_read(Request(plan_upsert=upsert))).upsert_plan
 
     async def _match_predicate(self, state: TableState) -> tuple[list[BlockRemoval], int]:
         reader = TableReader(
@@ -203,6 +223,7 @@ class Rewrite(Change):
         needed = {_identify_copy(removal): removal for removal in removals if removal.deleted_rows}
         self._pending_copies = {name: blocks for name, blocks in self._pending_copies.items() if name in needed}
         missing = [name for name in needed if name not in self._staged_copies and name not in self._pending_copies]
+        self._has_copied_blocks = bool(missing)
         for is_small in (False, True):
             names = [name for name in missing if (needed[name].uncompressed_size < _SMALL_BLOCK_BYTES) == is_small]
             for start in range(0, len(names), _CONCURRENCY):
@@ -213,6 +234,9 @@ class Rewrite(Change):
                     self._pending_copies[name] = response.encoded_rows.blocks
                     # A view of the response would keep its blocks in memory.
                     self._declared_rows[name] = array("I", response.encoded_rows.deleted_rows)
+                    self._moves[name] = response.encoded_rows.move.SerializeToString()
+                    blocks = response.encoded_rows.blocks
+                    self._copy_row_counts[name] = [int.from_bytes(block.metadata[4:8]) for block in blocks]
                 await self._stage_excess_blocks()
             if self._handle is not None and not is_small and names:
                 await self._stage_excess_blocks(max_bytes=0)
@@ -238,7 +262,7 @@ class Rewrite(Change):
         self._batch_count += 1
         for block in blocks:
             add_staged_block(self._staged, block)
-        self._staged_copies.update(self._pending_copies)
+        self._staged_copies.extend(self._pending_copies)
         self._pending_rows, self._pending_copies = [], {}
 
     def _add_blocks(self, commit: Commit, removals: list[BlockRemoval]) -> None:
@@ -251,6 +275,7 @@ class Rewrite(Change):
         declared = {removal.block_id: self._declared_rows.get(_identify_copy(removal), ()) for removal in removals}
         if all(declared.values()) and sum(map(len, declared.values())) <= _MAX_DECLARED_ROW_COUNT:
             change.deleted_rows.extend(RowMarks(block_id=block_id, rows=rows) for block_id, rows in declared.items())
+        self._add_moves(change)
         if self._new_block_count:
             change.insertion.block_count = self._new_block_count
         if self._handle is not None:
@@ -258,6 +283,27 @@ class Rewrite(Change):
             commit.batch_count = self._batch_count
             # A refused commit fences its sequence.
             self._handle.sequence += 1
+
+    def _add_moves(self, change: TableChange) -> None:
+        """Lets the leader move the marks of concurrent upserts to the copies, as far as its limits allow."""
+        moves: list[RowMove] = []
+        position = entry_count = 0
+        for name in (*self._staged_copies, *self._pending_copies):
+            move = RowMove.FromString(self._moves[name])
+            move.first_position = position
+            entry_count += len(move.marked_rows) + len(move.omitted_rows)
+            if move.block_id and len(moves) < _MAX_MOVE_COUNT and entry_count <= _MAX_MOVE_ENTRY_COUNT:
+                moves.append(move)
+            change.copy_row_counts.extend(self._copy_row_counts[name])
+            position += sum(self._copy_row_counts[name])
+        change.moves.extend(sorted(moves, key=lambda move: move.block_id))
+
+
+def _omit_rows(rows: pa.Table, bitmap: bytes) -> pa.Table:
+    if not bitmap:
+        return rows
+    bits = pa.py_buffer(bitmap.ljust((len(rows) + 7) // 8, b"\0"))
+    return rows.filter(pc.invert(pa.Array.from_buffers(pa.bool_(), len(rows), [None, bits])))
 
 
 def _pack_bits(values: pa.Array) -> bytes:

@@ -1,7 +1,7 @@
 """Reads a typed table, whose blocks nodes decode."""
 
 import copy
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 
 import pyarrow as pa
 
@@ -18,6 +18,9 @@ from varve.v1.rows_pb2 import BlockSelection, ReadRows
 from varve.v1.service_pb2 import Request
 
 _MAX_PLAN_LENGTH = 2 << 20
+_MAX_CACHED_SCHEMA_COUNT = 64
+# By table metadata, on which alone a node's answer depends.
+_SCHEMAS: dict[bytes, pa.Schema] = {}
 
 
 def is_typed_table(metadata: bytes) -> bool:
@@ -56,15 +59,23 @@ class TableReader:
 
     async def get_schema(self, columns: Sequence[str] | None = None) -> pa.Schema:
         if self._schema is None:
-            check_typed_table(self.table, await self.get_metadata())
-            response = await self._runner.send_read(self._create_read([]))
-            self._schema = decompress_batch(response.row_page).schema
+            check_typed_table(self.table, metadata := await self.get_metadata())
+            if (schema := _SCHEMAS.get(metadata)) is None:
+                schema = decompress_batch((await self._runner.send_read(self._create_read([]))).row_page).schema
+                if len(_SCHEMAS) >= _MAX_CACHED_SCHEMA_COUNT:
+                    _SCHEMAS.clear()
+                _SCHEMAS[metadata] = schema
+            self._schema = schema
         return self._schema if columns is None else pa.schema(map(self._schema.field, columns))
 
-    async def apply_plan(self, plan: str, stub_name: str) -> None:
-        """Makes later listings and scans skip rows that the query with DuckDB's `plan` does not need."""
+    async def apply_plan(self, plan: str, stub_names: Mapping[str, str]) -> None:
+        """Makes later listings and scans skip rows that the query with DuckDB's `plan` does not need.
+
+        `stub_names` has the stub of each table in the plan.
+        """
         if len(plan) <= _MAX_PLAN_LENGTH:
-            scan = PlanScan(version=self._version, table=self.table, duckdb_plan=plan, stub_name=stub_name)
+            scan = PlanScan(version=self._version, table=self.table, duckdb_plan=plan, stub_name=stub_names[self.table])
+            scan.joined_tables.update({stub: table for table, stub in stub_names.items() if table != self.table})
             key_filter = (await self._runner.send_read(Request(database=self._database, plan_scan=scan))).key_filter
             self._filter = key_filter if key_filter.ByteSize() else None
 

@@ -39,10 +39,12 @@ class ChangeResult(CommitResult):
 
     deleted_row_count: int = 0
     """It includes the rows that an upsert replaced."""
+    skipped_row_count: int = 0
+    """The rows that an upsert with an order column did not write."""
 
     @classmethod
     def from_commit(cls, commit: CommitResult, summary: JobSummary) -> Self:
-        return cls(*(*astuple(commit), *summary.result[:1]))
+        return cls(*(*astuple(commit), *summary.result[:2]))
 
 
 @dataclass(frozen=True, slots=True)

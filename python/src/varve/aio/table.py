@@ -75,9 +75,14 @@ class Table:
         append = await self._runner.run_function(create_append)
         return await self._runner.run_mutation(job, append.commit_rows, append.byte_count)
 
-    async def upsert(self, frame: Frame, key: Sequence[str], **options: Unpack[WriteOptions]) -> ChangeResult:
-        """Like `append`, but each row replaces all rows that have its values in the columns `key`."""
-        return await self._rewrite_rows(_check_frame(frame), key or (), None, options)
+    async def upsert(
+        self, frame: Frame, key: Sequence[str], *, order_column: str | None = None, **options: Unpack[WriteOptions]
+    ) -> ChangeResult:
+        """Like `append`, but each row replaces all rows that have its values in the columns `key`.
+
+        A row is skipped if the table or `frame` has one with its key and a greater value in `order_column`.
+        """
+        return await self._rewrite_rows(_check_frame(frame), key or (), None, options, order_column)
 
     async def replace(self, frame: Frame, where: str, **options: Unpack[WriteOptions]) -> ChangeResult:
         """Like `append`, but the same version deletes the existing rows for which the SQL predicate `where` is true."""
@@ -127,11 +132,16 @@ class Table:
         return await self._runner.run_mutation(job, SchemaChange(job, commit, change).commit_change)
 
     async def _rewrite_rows(
-        self, frame: Frame | None, key: Sequence[str] | None, predicate: str | None, options: WriteOptions
+        self,
+        frame: Frame | None,
+        key: Sequence[str] | None,
+        predicate: str | None,
+        options: WriteOptions,
+        order_column: str | None = None,
     ) -> ChangeResult:
         job, commit = self._create_job(options)
         create_rewrite = functools.partial(
-            Rewrite, job, self._runner.session, self._bindings, commit, frame, key, predicate
+            Rewrite, job, self._runner.session, self._bindings, commit, frame, key, order_column, predicate
         )
         try:
             rewrite = await self._runner.run_function(create_rewrite)

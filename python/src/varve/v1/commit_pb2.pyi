@@ -62,7 +62,7 @@ class TablesUnchanged(_message.Message):
     def __init__(self, since_version: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class TableChange(_message.Message):
-    __slots__ = ("table", "added_blocks", "removed_block_ids", "metadata", "expected_metadata", "truncate", "drop", "metadata_required", "insertion", "no_insertion", "staged_block_count", "staged_digest", "staged_metadata_digest", "format_check", "marks", "removed_vector_versions", "rows_unchanged", "deleted_rows")
+    __slots__ = ("table", "added_blocks", "removed_block_ids", "metadata", "expected_metadata", "truncate", "drop", "metadata_required", "insertion", "no_insertion", "staged_block_count", "staged_digest", "staged_metadata_digest", "format_check", "marks", "removed_vector_versions", "rows_unchanged", "deleted_rows", "moves", "copy_row_counts")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     ADDED_BLOCKS_FIELD_NUMBER: _ClassVar[int]
     REMOVED_BLOCK_IDS_FIELD_NUMBER: _ClassVar[int]
@@ -81,6 +81,8 @@ class TableChange(_message.Message):
     REMOVED_VECTOR_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     ROWS_UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     DELETED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    MOVES_FIELD_NUMBER: _ClassVar[int]
+    COPY_ROW_COUNTS_FIELD_NUMBER: _ClassVar[int]
     table: str
     added_blocks: _containers.RepeatedCompositeFieldContainer[NewBlock]
     removed_block_ids: _containers.RepeatedScalarFieldContainer[int]
@@ -99,7 +101,9 @@ class TableChange(_message.Message):
     removed_vector_versions: _containers.RepeatedScalarFieldContainer[int]
     rows_unchanged: bool
     deleted_rows: _containers.RepeatedCompositeFieldContainer[RowMarks]
-    def __init__(self, table: _Optional[str] = ..., added_blocks: _Optional[_Iterable[_Union[NewBlock, _Mapping]]] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., metadata: _Optional[bytes] = ..., expected_metadata: _Optional[bytes] = ..., truncate: bool = ..., drop: bool = ..., metadata_required: bool = ..., insertion: _Optional[_Union[_insertion_pb2.Insertion, _Mapping]] = ..., no_insertion: _Optional[_Union[_insertion_pb2.NoInsertion, _Mapping]] = ..., staged_block_count: _Optional[int] = ..., staged_digest: _Optional[bytes] = ..., staged_metadata_digest: _Optional[int] = ..., format_check: _Optional[_Union[FormatCheck, _Mapping]] = ..., marks: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ..., removed_vector_versions: _Optional[_Iterable[int]] = ..., rows_unchanged: bool = ..., deleted_rows: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ...) -> None: ...
+    moves: _containers.RepeatedCompositeFieldContainer[RowMove]
+    copy_row_counts: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, table: _Optional[str] = ..., added_blocks: _Optional[_Iterable[_Union[NewBlock, _Mapping]]] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., metadata: _Optional[bytes] = ..., expected_metadata: _Optional[bytes] = ..., truncate: bool = ..., drop: bool = ..., metadata_required: bool = ..., insertion: _Optional[_Union[_insertion_pb2.Insertion, _Mapping]] = ..., no_insertion: _Optional[_Union[_insertion_pb2.NoInsertion, _Mapping]] = ..., staged_block_count: _Optional[int] = ..., staged_digest: _Optional[bytes] = ..., staged_metadata_digest: _Optional[int] = ..., format_check: _Optional[_Union[FormatCheck, _Mapping]] = ..., marks: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ..., removed_vector_versions: _Optional[_Iterable[int]] = ..., rows_unchanged: bool = ..., deleted_rows: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ..., moves: _Optional[_Iterable[_Union[RowMove, _Mapping]]] = ..., copy_row_counts: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class RowMarks(_message.Message):
     __slots__ = ("block_id", "added_block_index", "rows")
@@ -110,6 +114,20 @@ class RowMarks(_message.Message):
     added_block_index: int
     rows: _containers.RepeatedScalarFieldContainer[int]
     def __init__(self, block_id: _Optional[int] = ..., added_block_index: _Optional[int] = ..., rows: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class RowMove(_message.Message):
+    __slots__ = ("block_id", "marked_rows", "omitted_rows", "first_position", "positions")
+    BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
+    MARKED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    OMITTED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    FIRST_POSITION_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    block_id: int
+    marked_rows: _containers.RepeatedScalarFieldContainer[int]
+    omitted_rows: _containers.RepeatedScalarFieldContainer[int]
+    first_position: int
+    positions: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, block_id: _Optional[int] = ..., marked_rows: _Optional[_Iterable[int]] = ..., omitted_rows: _Optional[_Iterable[int]] = ..., first_position: _Optional[int] = ..., positions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class FormatCheck(_message.Message):
     __slots__ = ("column_hashes", "requires_new_table")

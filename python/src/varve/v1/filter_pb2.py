@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/filter.proto\x12\x08varve.v1\"z\n\tKeyFilter\x12\x13\n\x0bstored_name\x18\x01 \x01(\t\x12\"\n\x06ranges\x18\x02 \x03(\x0b\x32\x12.varve.v1.KeyRange\x12\"\n\x05terms\x18\x03 \x03(\x0b\x32\x13.varve.v1.KeyFilter\x12\x10\n\x08is_union\x18\x04 \x01(\x08\"(\n\x08KeyRange\x12\r\n\x05lower\x18\x01 \x01(\x0c\x12\r\n\x05upper\x18\x02 \x01(\x0c\"R\n\x08PlanScan\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x13\n\x0b\x64uckdb_plan\x18\x03 \x01(\t\x12\x11\n\tstub_name\x18\x04 \x01(\tB%\n\x14io.varve.protocol.v1B\x0b\x46ilterProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/filter.proto\x12\x08varve.v1\"z\n\tKeyFilter\x12\x13\n\x0bstored_name\x18\x01 \x01(\t\x12\"\n\x06ranges\x18\x02 \x03(\x0b\x32\x12.varve.v1.KeyRange\x12\"\n\x05terms\x18\x03 \x03(\x0b\x32\x13.varve.v1.KeyFilter\x12\x10\n\x08is_union\x18\x04 \x01(\x08\"(\n\x08KeyRange\x12\r\n\x05lower\x18\x01 \x01(\x0c\x12\r\n\x05upper\x18\x02 \x01(\x0c\"\xc5\x01\n\x08PlanScan\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x13\n\x0b\x64uckdb_plan\x18\x03 \x01(\t\x12\x11\n\tstub_name\x18\x04 \x01(\t\x12<\n\rjoined_tables\x18\xd4\x02 \x03(\x0b\x32$.varve.v1.PlanScan.JoinedTablesEntry\x1a\x33\n\x11JoinedTablesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\x42%\n\x14io.varve.protocol.v1B\x0b\x46ilterProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,10 +32,14 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'varve.v1.filter_pb2', _glob
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\024io.varve.protocol.v1B\013FilterProtoP\001'
+  _globals['_PLANSCAN_JOINEDTABLESENTRY']._loaded_options = None
+  _globals['_PLANSCAN_JOINEDTABLESENTRY']._serialized_options = b'8\001'
   _globals['_KEYFILTER']._serialized_start=35
   _globals['_KEYFILTER']._serialized_end=157
   _globals['_KEYRANGE']._serialized_start=159
   _globals['_KEYRANGE']._serialized_end=199
-  _globals['_PLANSCAN']._serialized_start=201
-  _globals['_PLANSCAN']._serialized_end=283
+  _globals['_PLANSCAN']._serialized_start=202
+  _globals['_PLANSCAN']._serialized_end=399
+  _globals['_PLANSCAN_JOINEDTABLESENTRY']._serialized_start=348
+  _globals['_PLANSCAN_JOINEDTABLESENTRY']._serialized_end=399
 # @@protoc_insertion_point(module_scope)

@@ -26,13 +26,22 @@ class KeyRange(_message.Message):
     def __init__(self, lower: _Optional[bytes] = ..., upper: _Optional[bytes] = ...) -> None: ...
 
 class PlanScan(_message.Message):
-    __slots__ = ("version", "table", "duckdb_plan", "stub_name")
+    __slots__ = ("version", "table", "duckdb_plan", "stub_name", "joined_tables")
+    class JoinedTablesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     DUCKDB_PLAN_FIELD_NUMBER: _ClassVar[int]
     STUB_NAME_FIELD_NUMBER: _ClassVar[int]
+    JOINED_TABLES_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     duckdb_plan: str
     stub_name: str
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., duckdb_plan: _Optional[str] = ..., stub_name: _Optional[str] = ...) -> None: ...
+    joined_tables: _containers.ScalarMap[str, str]
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., duckdb_plan: _Optional[str] = ..., stub_name: _Optional[str] = ..., joined_tables: _Optional[_Mapping[str, str]] = ...) -> None: ...

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from varve.v1 import commit_pb2 as varve_dot_v1_dot_commit__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16varve/v1/prepare.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"\xb9\x01\n\x0c\x43hangeSchema\x12\x16\n\x0etable_metadata\x18\x01 \x01(\x0c\x12\x0e\n\x06\x63olumn\x18\x02 \x01(\t\x12\x14\n\nadded_type\x18\x03 \x01(\tH\x00\x12\x16\n\x0cwidened_type\x18\x04 \x01(\tH\x00\x12\x12\n\x08new_name\x18\x05 \x01(\tH\x00\x12\x0e\n\x04\x64rop\x18\x06 \x01(\x08H\x00\x12%\n\x08sort_key\x18\x07 \x01(\x0b\x32\x11.varve.v1.SortKeyH\x00\x42\x08\n\x06\x63hange\"\x1a\n\x07SortKey\x12\x0f\n\x07\x63olumns\x18\x01 \x03(\t\"g\n\nPlanUpsert\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x16\n\x0etable_metadata\x18\x03 \x01(\x0c\x12\x0f\n\x07\x63olumns\x18\x04 \x03(\t\x12\x10\n\x08key_rows\x18\x05 \x03(\x0c\"y\n\nUpsertPlan\x12%\n\x06\x63hange\x18\x01 \x01(\x0b\x32\x15.varve.v1.TableChange\x12(\n\x08removals\x18\x02 \x03(\x0b\x32\x16.varve.v1.BlockRemoval\x12\x1a\n\x12replaced_row_count\x18\x03 \x01(\x04\"i\n\x0c\x42lockRemoval\x12\x10\n\x08\x62lock_id\x18\x01 \x01(\x04\x12\x16\n\x0evector_version\x18\x02 \x01(\x04\x12\x14\n\x0c\x64\x65leted_rows\x18\x03 \x01(\x0c\x12\x19\n\x11uncompressed_size\x18\x04 \x01(\r\"S\n\x08\x43opyRows\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\'\n\x07removal\x18\x03 \x01(\x0b\x32\x16.varve.v1.BlockRemovalB&\n\x14io.varve.protocol.v1B\x0cPrepareProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16varve/v1/prepare.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"\xb9\x01\n\x0c\x43hangeSchema\x12\x16\n\x0etable_metadata\x18\x01 \x01(\x0c\x12\x0e\n\x06\x63olumn\x18\x02 \x01(\t\x12\x14\n\nadded_type\x18\x03 \x01(\tH\x00\x12\x16\n\x0cwidened_type\x18\x04 \x01(\tH\x00\x12\x12\n\x08new_name\x18\x05 \x01(\tH\x00\x12\x0e\n\x04\x64rop\x18\x06 \x01(\x08H\x00\x12%\n\x08sort_key\x18\x07 \x01(\x0b\x32\x11.varve.v1.SortKeyH\x00\x42\x08\n\x06\x63hange\"\x1a\n\x07SortKey\x12\x0f\n\x07\x63olumns\x18\x01 \x03(\t\"\xb5\x01\n\nPlanUpsert\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x16\n\x0etable_metadata\x18\x03 \x01(\x0c\x12\x0f\n\x07\x63olumns\x18\x04 \x03(\t\x12\x10\n\x08key_rows\x18\x05 \x03(\x0c\x12\x1a\n\x0corder_column\x18\xd4\x02 \x01(\tH\x00\x88\x01\x01\x12\x1f\n\x16is_order_column_in_key\x18\xd5\x02 \x01(\x08\x42\x0f\n\r_order_column\"\x90\x01\n\nUpsertPlan\x12%\n\x06\x63hange\x18\x01 \x01(\x0b\x32\x15.varve.v1.TableChange\x12(\n\x08removals\x18\x02 \x03(\x0b\x32\x16.varve.v1.BlockRemoval\x12\x1a\n\x12replaced_row_count\x18\x03 \x01(\x04\x12\x15\n\x0cskipped_rows\x18\xd4\x02 \x01(\x0c\"i\n\x0c\x42lockRemoval\x12\x10\n\x08\x62lock_id\x18\x01 \x01(\x04\x12\x16\n\x0evector_version\x18\x02 \x01(\x04\x12\x14\n\x0c\x64\x65leted_rows\x18\x03 \x01(\x0c\x12\x19\n\x11uncompressed_size\x18\x04 \x01(\r\"S\n\x08\x43opyRows\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\'\n\x07removal\x18\x03 \x01(\x0b\x32\x16.varve.v1.BlockRemovalB&\n\x14io.varve.protocol.v1B\x0cPrepareProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,12 +37,12 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CHANGESCHEMA']._serialized_end=245
   _globals['_SORTKEY']._serialized_start=247
   _globals['_SORTKEY']._serialized_end=273
-  _globals['_PLANUPSERT']._serialized_start=275
-  _globals['_PLANUPSERT']._serialized_end=378
-  _globals['_UPSERTPLAN']._serialized_start=380
-  _globals['_UPSERTPLAN']._serialized_end=501
-  _globals['_BLOCKREMOVAL']._serialized_start=503
-  _globals['_BLOCKREMOVAL']._serialized_end=608
-  _globals['_COPYROWS']._serialized_start=610
-  _globals['_COPYROWS']._serialized_end=693
+  _globals['_PLANUPSERT']._serialized_start=276
+  _globals['_PLANUPSERT']._serialized_end=457
+  _globals['_UPSERTPLAN']._serialized_start=460
+  _globals['_UPSERTPLAN']._serialized_end=604
+  _globals['_BLOCKREMOVAL']._serialized_start=606
+  _globals['_BLOCKREMOVAL']._serialized_end=711
+  _globals['_COPYROWS']._serialized_start=713
+  _globals['_COPYROWS']._serialized_end=796
 # @@protoc_insertion_point(module_scope)

@@ -31,28 +31,34 @@ class SortKey(_message.Message):
     def __init__(self, columns: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class PlanUpsert(_message.Message):
-    __slots__ = ("version", "table", "table_metadata", "columns", "key_rows")
+    __slots__ = ("version", "table", "table_metadata", "columns", "key_rows", "order_column", "is_order_column_in_key")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     TABLE_METADATA_FIELD_NUMBER: _ClassVar[int]
     COLUMNS_FIELD_NUMBER: _ClassVar[int]
     KEY_ROWS_FIELD_NUMBER: _ClassVar[int]
+    ORDER_COLUMN_FIELD_NUMBER: _ClassVar[int]
+    IS_ORDER_COLUMN_IN_KEY_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     table_metadata: bytes
     columns: _containers.RepeatedScalarFieldContainer[str]
     key_rows: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., key_rows: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    order_column: str
+    is_order_column_in_key: bool
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., key_rows: _Optional[_Iterable[bytes]] = ..., order_column: _Optional[str] = ..., is_order_column_in_key: bool = ...) -> None: ...
 
 class UpsertPlan(_message.Message):
-    __slots__ = ("change", "removals", "replaced_row_count")
+    __slots__ = ("change", "removals", "replaced_row_count", "skipped_rows")
     CHANGE_FIELD_NUMBER: _ClassVar[int]
     REMOVALS_FIELD_NUMBER: _ClassVar[int]
     REPLACED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_ROWS_FIELD_NUMBER: _ClassVar[int]
     change: _commit_pb2.TableChange
     removals: _containers.RepeatedCompositeFieldContainer[BlockRemoval]
     replaced_row_count: int
-    def __init__(self, change: _Optional[_Union[_commit_pb2.TableChange, _Mapping]] = ..., removals: _Optional[_Iterable[_Union[BlockRemoval, _Mapping]]] = ..., replaced_row_count: _Optional[int] = ...) -> None: ...
+    skipped_rows: bytes
+    def __init__(self, change: _Optional[_Union[_commit_pb2.TableChange, _Mapping]] = ..., removals: _Optional[_Iterable[_Union[BlockRemoval, _Mapping]]] = ..., replaced_row_count: _Optional[int] = ..., skipped_rows: _Optional[bytes] = ...) -> None: ...
 
 class BlockRemoval(_message.Message):
     __slots__ = ("block_id", "vector_version", "deleted_rows", "uncompressed_size")

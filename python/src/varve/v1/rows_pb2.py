@@ -26,7 +26,7 @@ from varve.v1 import commit_pb2 as varve_dot_v1_dot_commit__pb2
 from varve.v1 import filter_pb2 as varve_dot_v1_dot_filter__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/rows.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\x1a\x15varve/v1/filter.proto\"<\n\nCommitRows\x12 \n\x06\x63ommit\x18\x01 \x01(\x0b\x32\x10.varve.v1.Commit\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"2\n\nEncodeRows\x12\x16\n\x0etable_metadata\x18\x01 \x01(\x0c\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"x\n\x0b\x45ncodedRows\x12\x1a\n\x12new_table_metadata\x18\x01 \x01(\x0c\x12\"\n\x06\x62locks\x18\x02 \x03(\x0b\x32\x12.varve.v1.NewBlock\x12\x12\n\nrow_hashes\x18\x03 \x03(\x0c\x12\x15\n\x0c\x64\x65leted_rows\x18\xfa\x01 \x03(\r\"\x8e\x02\n\x08ReadRows\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x16\n\x0etable_metadata\x18\x04 \x01(\x0c\x12\x0f\n\x07\x63olumns\x18\x05 \x03(\t\x12\x11\n\tfirst_row\x18\x06 \x01(\r\x12$\n\x06\x66ilter\x18\xfa\x01 \x01(\x0b\x32\x13.varve.v1.KeyFilter\x12$\n\x04head\x18\xfb\x01 \x01(\x0b\x32\x15.varve.v1.StoredRange\x12\x16\n\rselected_rows\x18\xfc\x01 \x01(\x0c\x12\x30\n\rpacked_blocks\x18\xd4\x02 \x03(\x0b\x32\x18.varve.v1.BlockSelection\"^\n\x0e\x42lockSelection\x12\x10\n\x08\x62lock_id\x18\x01 \x01(\x04\x12#\n\x04head\x18\x02 \x01(\x0b\x32\x15.varve.v1.StoredRange\x12\x15\n\rselected_rows\x18\x03 \x01(\x0c\"\xa6\x01\n\x07RowPage\x12\x17\n\x0f\x63ompressed_rows\x18\x01 \x01(\x0c\x12\x18\n\x0ftotal_row_count\x18\xfa\x01 \x01(\r\x12\x1a\n\x11uncompressed_size\x18\xfb\x01 \x01(\r\x12\x1b\n\x12packed_block_count\x18\xd4\x02 \x01(\r\x12/\n\x0epacked_columns\x18\xd5\x02 \x03(\x0b\x32\x16.varve.v1.PackedColumn\"\xa1\x01\n\x0cPackedColumn\x12\x10\n\x08validity\x18\x01 \x01(\x0c\x12(\n\x06values\x18\x02 \x01(\x0b\x32\x18.varve.v1.PackedIntegers\x12)\n\x07offsets\x18\x03 \x01(\x0b\x32\x18.varve.v1.PackedIntegers\x12\x17\n\x0f\x63ompressed_text\x18\x04 \x01(\x0c\x12\x11\n\ttext_size\x18\x05 \x01(\r\"`\n\x0ePackedIntegers\x12\r\n\x05\x63ount\x18\x01 \x01(\r\x12\x13\n\x0b\x64ifferences\x18\x02 \x01(\x0c\x12\x0c\n\x04\x62\x61se\x18\x03 \x01(\x12\x12\x12\n\x05start\x18\x04 \x01(\x12H\x00\x88\x01\x01\x42\x08\n\x06_start\"F\n\x0bPlanChanges\x12\r\n\x05table\x18\x01 \x01(\t\x12\x14\n\x0c\x66rom_version\x18\x02 \x01(\x04\x12\x12\n\nto_version\x18\x03 \x01(\x04\"J\n\nChangePlan\x12&\n\x06\x62locks\x18\x01 \x03(\x0b\x32\x16.varve.v1.ChangedBlock\x12\x14\n\x0clast_version\x18\x02 \x01(\x04\"\xc7\x01\n\x0c\x43hangedBlock\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x11\n\tis_delete\x18\x02 \x01(\x08\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x15\n\rselected_rows\x18\x04 \x01(\x0c\x12$\n\x04head\x18\xd4\x02 \x01(\x0b\x32\x15.varve.v1.StoredRange\x12\x12\n\trow_count\x18\xd5\x02 \x01(\r\x12\x14\n\x0bstored_size\x18\xd6\x02 \x01(\r\x12\x1a\n\x11uncompressed_size\x18\xd7\x02 \x01(\rB#\n\x14io.varve.protocol.v1B\tRowsProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/rows.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\x1a\x15varve/v1/filter.proto\"<\n\nCommitRows\x12 \n\x06\x63ommit\x18\x01 \x01(\x0b\x32\x10.varve.v1.Commit\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"2\n\nEncodeRows\x12\x16\n\x0etable_metadata\x18\x01 \x01(\x0c\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"\x9a\x01\n\x0b\x45ncodedRows\x12\x1a\n\x12new_table_metadata\x18\x01 \x01(\x0c\x12\"\n\x06\x62locks\x18\x02 \x03(\x0b\x32\x12.varve.v1.NewBlock\x12\x12\n\nrow_hashes\x18\x03 \x03(\x0c\x12\x15\n\x0c\x64\x65leted_rows\x18\xfa\x01 \x03(\r\x12 \n\x04move\x18\xd4\x02 \x01(\x0b\x32\x11.varve.v1.RowMove\"\x8e\x02\n\x08ReadRows\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x16\n\x0etable_metadata\x18\x04 \x01(\x0c\x12\x0f\n\x07\x63olumns\x18\x05 \x03(\t\x12\x11\n\tfirst_row\x18\x06 \x01(\r\x12$\n\x06\x66ilter\x18\xfa\x01 \x01(\x0b\x32\x13.varve.v1.KeyFilter\x12$\n\x04head\x18\xfb\x01 \x01(\x0b\x32\x15.varve.v1.StoredRange\x12\x16\n\rselected_rows\x18\xfc\x01 \x01(\x0c\x12\x30\n\rpacked_blocks\x18\xd4\x02 \x03(\x0b\x32\x18.varve.v1.BlockSelection\"^\n\x0e\x42lockSelection\x12\x10\n\x08\x62lock_id\x18\x01 \x01(\x04\x12#\n\x04head\x18\x02 \x01(\x0b\x32\x15.varve.v1.StoredRange\x12\x15\n\rselected_rows\x18\x03 \x01(\x0c\"\xa6\x01\n\x07RowPage\x12\x17\n\x0f\x63ompressed_rows\x18\x01 \x01(\x0c\x12\x18\n\x0ftotal_row_count\x18\xfa\x01 \x01(\r\x12\x1a\n\x11uncompressed_size\x18\xfb\x01 \x01(\r\x12\x1b\n\x12packed_block_count\x18\xd4\x02 \x01(\r\x12/\n\x0epacked_columns\x18\xd5\x02 \x03(\x0b\x32\x16.varve.v1.PackedColumn\"\xa1\x01\n\x0cPackedColumn\x12\x10\n\x08validity\x18\x01 \x01(\x0c\x12(\n\x06values\x18\x02 \x01(\x0b\x32\x18.varve.v1.PackedIntegers\x12)\n\x07offsets\x18\x03 \x01(\x0b\x32\x18.varve.v1.PackedIntegers\x12\x17\n\x0f\x63ompressed_text\x18\x04 \x01(\x0c\x12\x11\n\ttext_size\x18\x05 \x01(\r\"`\n\x0ePackedIntegers\x12\r\n\x05\x63ount\x18\x01 \x01(\r\x12\x13\n\x0b\x64ifferences\x18\x02 \x01(\x0c\x12\x0c\n\x04\x62\x61se\x18\x03 \x01(\x12\x12\x12\n\x05start\x18\x04 \x01(\x12H\x00\x88\x01\x01\x42\x08\n\x06_start\"F\n\x0bPlanChanges\x12\r\n\x05table\x18\x01 \x01(\t\x12\x14\n\x0c\x66rom_version\x18\x02 \x01(\x04\x12\x12\n\nto_version\x18\x03 \x01(\x04\"J\n\nChangePlan\x12&\n\x06\x62locks\x18\x01 \x03(\x0b\x32\x16.varve.v1.ChangedBlock\x12\x14\n\x0clast_version\x18\x02 \x01(\x04\"\xc7\x01\n\x0c\x43hangedBlock\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x11\n\tis_delete\x18\x02 \x01(\x08\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x15\n\rselected_rows\x18\x04 \x01(\x0c\x12$\n\x04head\x18\xd4\x02 \x01(\x0b\x32\x15.varve.v1.StoredRange\x12\x12\n\trow_count\x18\xd5\x02 \x01(\r\x12\x14\n\x0bstored_size\x18\xd6\x02 \x01(\r\x12\x1a\n\x11uncompressed_size\x18\xd7\x02 \x01(\rB#\n\x14io.varve.protocol.v1B\tRowsProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -38,22 +38,22 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_COMMITROWS']._serialized_end=139
   _globals['_ENCODEROWS']._serialized_start=141
   _globals['_ENCODEROWS']._serialized_end=191
-  _globals['_ENCODEDROWS']._serialized_start=193
-  _globals['_ENCODEDROWS']._serialized_end=313
-  _globals['_READROWS']._serialized_start=316
-  _globals['_READROWS']._serialized_end=586
-  _globals['_BLOCKSELECTION']._serialized_start=588
-  _globals['_BLOCKSELECTION']._serialized_end=682
-  _globals['_ROWPAGE']._serialized_start=685
-  _globals['_ROWPAGE']._serialized_end=851
-  _globals['_PACKEDCOLUMN']._serialized_start=854
-  _globals['_PACKEDCOLUMN']._serialized_end=1015
-  _globals['_PACKEDINTEGERS']._serialized_start=1017
-  _globals['_PACKEDINTEGERS']._serialized_end=1113
-  _globals['_PLANCHANGES']._serialized_start=1115
-  _globals['_PLANCHANGES']._serialized_end=1185
-  _globals['_CHANGEPLAN']._serialized_start=1187
-  _globals['_CHANGEPLAN']._serialized_end=1261
-  _globals['_CHANGEDBLOCK']._serialized_start=1264
-  _globals['_CHANGEDBLOCK']._serialized_end=1463
+  _globals['_ENCODEDROWS']._serialized_start=194
+  _globals['_ENCODEDROWS']._serialized_end=348
+  _globals['_READROWS']._serialized_start=351
+  _globals['_READROWS']._serialized_end=621
+  _globals['_BLOCKSELECTION']._serialized_start=623
+  _globals['_BLOCKSELECTION']._serialized_end=717
+  _globals['_ROWPAGE']._serialized_start=720
+  _globals['_ROWPAGE']._serialized_end=886
+  _globals['_PACKEDCOLUMN']._serialized_start=889
+  _globals['_PACKEDCOLUMN']._serialized_end=1050
+  _globals['_PACKEDINTEGERS']._serialized_start=1052
+  _globals['_PACKEDINTEGERS']._serialized_end=1148
+  _globals['_PLANCHANGES']._serialized_start=1150
+  _globals['_PLANCHANGES']._serialized_end=1220
+  _globals['_CHANGEPLAN']._serialized_start=1222
+  _globals['_CHANGEPLAN']._serialized_end=1296
+  _globals['_CHANGEDBLOCK']._serialized_start=1299
+  _globals['_CHANGEDBLOCK']._serialized_end=1498
 # @@protoc_insertion_point(module_scope)

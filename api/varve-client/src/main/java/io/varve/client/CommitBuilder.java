@@ -13,6 +13,7 @@ import io.varve.protocol.v1.Insertion;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.NoInsertion;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RowMove;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TablesUnchanged;
 import java.util.BitSet;
@@ -86,6 +87,17 @@ public final class CommitBuilder {
     /** Like {@link #markRows}, for the block that this commit adds to {@code table} after {@code blockIndex} others. */
     public CommitBuilder markAddedRows(String table, int blockIndex, BitSet rows) {
         rows.stream().forEach(getChange(table).addMarksBuilder().setAddedBlockIndex(blockIndex)::addRows);
+        return this;
+    }
+
+    /**
+     * Tells where the rows of removed blocks are in the copies, so that the leader moves concurrent marks there and does not refuse the commit.
+     *
+     * @param moves in ascending order of their block ids
+     * @param copyRowCounts those of the last blocks that the commit adds to {@code table}
+     */
+    public CommitBuilder declareMoves(String table, List<RowMove> moves, List<Integer> copyRowCounts) {
+        getChange(table).clearMoves().addAllMoves(moves).clearCopyRowCounts().addAllCopyRowCounts(copyRowCounts);
         return this;
     }
 

@@ -25,8 +25,9 @@ import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.UpsertPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 
 /**
  * Computes the parts of an upsert or a delete for a client without this library, and the rows that versions changed, on a node. It only reads. Each method throws
@@ -112,13 +113,19 @@ public final class ChangePlanner {
         TableChange.Builder change = plan.getChangeBuilder();
         change.getInsertionBuilder().addAllBounds(keyBounds);
         change.getNoInsertionBuilder().setSinceVersion(snapshot.getVersion()).addAllBounds(keyBounds);
+        Set<OrderedRows.NewRow> outdatedRows = new HashSet<>();
         TableSnapshot.find(snapshot, request.getTable()).ifPresent(base -> {
             checkArgument(
                     request.getTableMetadata().equals(ByteString.copyFrom(base.getMetadata())),
                     "table_metadata is not that of version %s",
                     snapshot.getVersion());
-            addReplacedRows(base, keys, plan);
+            outdatedRows.addAll(addReplacedRows(base, keys, plan));
         });
+        OrderedRows ordered = keys.getOrderedRows();
+        if (ordered != null) {
+            plan.setSkippedRows(
+                    ByteString.copyFrom(ordered.findSkippedRows(outdatedRows).toByteArray()));
+        }
         return plan.build();
     }
 
@@ -155,7 +162,11 @@ public final class ChangePlanner {
                 blockId,
                 copiedCount);
         if (deletedRows.cardinality() <= Limits.MAX_DECLARED_ROWS_PER_COMMIT) {
-            RowIndexes.toStored(deletedRows, source.getMarkedRows()).stream().forEach(copy::addDeletedRows);
+            BitSet storedRows = RowIndexes.toStored(deletedRows, source.getMarkedRows());
+            storedRows.stream().forEach(copy::addDeletedRows);
+            new RowMoves()
+                    .describeMove(new RewriteProgress.Removal(source, storedRows), source, new CopyPositions(), 0, 0)
+                    .ifPresent(copy::setMove);
         }
         return copy.build();
     }
@@ -168,13 +179,25 @@ public final class ChangePlanner {
         List<Column> stored = written.columns().stream()
                 .map(column -> schema.findStoredColumn(column).orElseThrow())
                 .toList();
-        List<String> keyNames = listNames(request.getKeyRows(0));
-        UpsertKeys keys = new UpsertKeys(written, stored, keyNames, null);
+        List<String> names = listNames(request.getKeyRows(0));
+        String orderName = request.hasOrderColumn() ? request.getOrderColumn() : null;
+        checkArgument(
+                orderName == null || names.contains(orderName),
+                "order_column is '%s'; expected one of the columns of key_rows, %s",
+                orderName,
+                names);
+        List<String> keyNames = names.stream()
+                .filter(name -> !name.equals(orderName) || request.getIsOrderColumnInKey())
+                .toList();
+        UpsertKeys keys = new UpsertKeys(written, stored, keyNames, orderName);
         for (ByteString rows : request.getKeyRowsList()) {
-            checkArgument(listNames(rows).equals(keyNames), "The streams of key_rows have different columns");
+            checkArgument(listNames(rows).equals(names), "The streams of key_rows have different columns");
             for (EncodedBlock block : RowCodec.encodeInTableTypes(schema, rows)) {
                 BlockStatistics statistics = BlockStatistics.parseMetadata(block.metadata);
                 WorkMeter.reserveBytes((long) HEAP_BYTES_PER_KEY * statistics.rowCount());
+                if (orderName != null) {
+                    WorkMeter.reserveBytes(block.content.length + (long) OrderedRows.KEY_BYTES * statistics.rowCount());
+                }
                 WorkMeter.recordWork(block.content.length);
                 keys.addKeys(block, statistics);
             }
@@ -188,15 +211,16 @@ public final class ChangePlanner {
                 .keySet());
     }
 
-    private static void addReplacedRows(TableSnapshot base, UpsertKeys keys, UpsertPlan.Builder plan) {
+    /** Returns the upsert's outdated rows. */
+    private static Set<OrderedRows.NewRow> addReplacedRows(
+            TableSnapshot base, UpsertKeys keys, UpsertPlan.Builder plan) {
         List<BlockInfo> candidates = Streams.stream(base.listBlocks(List.of()))
                 .filter(block -> keys.mayOverlap(BlockStatistics.ofBlock(base.getName(), block)))
                 .toList();
         RewriteProgress progress = new RewriteProgress(base.getMetadata(), keys);
         progress.beginAttempt(candidates);
-        Map<Long, BitSet> replacedRows =
-                requireNonNull(progress.lookup).findRows(base, candidates).replacedRows();
-        progress.planMarks(base.getName(), replacedRows, new MarkBudget());
+        KeyLookup.Result lookup = requireNonNull(progress.lookup).findRows(base, candidates);
+        progress.planMarks(base.getName(), lookup.replacedRows(), new MarkBudget());
         progress.checkOmittedColumns(base);
         for (BlockInfo block : candidates) {
             BitSet rows = progress.getReplacedRows(block.getId());
@@ -220,5 +244,6 @@ public final class ChangePlanner {
                         .addAllRows(rows.stream().boxed().toList());
             }
         }
+        return lookup.outdatedRows();
     }
 }

@@ -37,9 +37,17 @@ final class ColumnFetch {
 
     static CompletableFuture<FetchedContent> fetchColumns(
             BlockAccess access, StoredRange head, Set<String> storedNames, KeyMatcher filter) {
+        return fetchHead(access, head).thenCompose(fetch -> fetch.fetchColumns(storedNames, filter));
+    }
+
+    static CompletableFuture<ColumnFetch> fetchHead(BlockAccess access, StoredRange head) {
         return access.fetchRanges(List.of(head))
-                .thenCompose(data -> access.runComputation(() -> new ColumnFetch(access, data)))
-                .thenCompose(fetch -> fetch.fetchColumns(storedNames, filter));
+                .thenCompose(data -> access.runComputation(() -> new ColumnFetch(access, data)));
+    }
+
+    /** Returns the most bytes that {@link #fetchColumns(Set, KeyMatcher)} fetches. */
+    long countStoredBytes(Set<String> storedNames) {
+        return countBytes(selectSections(storedNames::contains));
     }
 
     /** Returns the columns of a whole sectioned {@code frame}. */
@@ -53,7 +61,7 @@ final class ColumnFetch {
                                 section, frame.substring(section.offset(), section.offset() + section.size()))));
     }
 
-    private CompletableFuture<FetchedContent> fetchColumns(Set<String> storedNames, KeyMatcher filter) {
+    CompletableFuture<FetchedContent> fetchColumns(Set<String> storedNames, KeyMatcher filter) {
         FetchedContent none = FetchedContent.ofSections(frame, Map.of());
         if (filter.isSelective()) {
             Set<String> filterNames = filter.listStoredNames().collect(Collectors.toSet());

@@ -1,5 +1,7 @@
 package io.varve.table;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -19,11 +21,17 @@ final class CopyPositions {
         sortedRanges.put(firstRow, new SortedRange(rowCount, positions));
     }
 
-    OptionalLong findPosition(long row) {
+    /** Returns whether {@code row} is in a sorted range. The rows of one source block are all in the same. */
+    boolean isSorted(long row) {
         Map.Entry<Long, SortedRange> range = sortedRanges.floorEntry(row);
-        if (range == null || row - range.getKey() >= range.getValue().rowCount) {
+        return range != null && row - range.getKey() < range.getValue().rowCount;
+    }
+
+    OptionalLong findPosition(long row) {
+        if (!isSorted(row)) {
             return OptionalLong.of(row);
         }
+        Map.Entry<Long, SortedRange> range = requireNonNull(sortedRanges.floorEntry(row));
         int[] positions = range.getValue().positions;
         return positions == null
                 ? OptionalLong.empty()

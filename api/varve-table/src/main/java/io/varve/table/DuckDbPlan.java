@@ -5,11 +5,15 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Lists;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,11 @@ public final class DuckDbPlan {
 
     /** Returns the rows that can affect the result, of the table whose stub has the first column {@code stubName}. */
     public ScanFilter findFilter(String stubName) {
+        return findFilter(stubName, Map.of());
+    }
+
+    /** Like {@link #findFilter(String)}. The result may read the keys of a join from one of {@code tablesByStubName}. */
+    public ScanFilter findFilter(String stubName, Map<String, Supplier<TableSnapshot>> tablesByStubName) {
         List<Operator> scans = new ArrayList<>();
         plans.forEach(plan -> collectScans(new Operator(plan, null), scans));
         List<ScanFilter> filters = new ArrayList<>();
@@ -64,7 +73,7 @@ public final class DuckDbPlan {
                 return ScanFilter.ALL_ROWS;
             }
             if (scan.node().at("/names/0").asText().equals(stubName)) {
-                filters.add(findScanFilter(scan));
+                filters.add(findScanFilter(scan, tablesByStubName));
             }
         }
         long scanCount = plans.findValuesAsText("type").stream()
@@ -83,25 +92,83 @@ public final class DuckDbPlan {
         operator.node().path("children").forEach(child -> collectScans(new Operator(child, operator), scans));
     }
 
-    /** Follows the operators above {@code scan} that handle each row by itself, and so cannot notice a skipped one. */
-    private static ScanFilter findScanFilter(Operator scan) {
-        List<ScanFilter> filters = new ArrayList<>();
-        boolean removesRows = false;
+    private static ScanFilter findScanFilter(Operator scan, Map<String, Supplier<TableSnapshot>> tablesByStubName) {
         Operator input = scan;
-        for (Operator operator = scan.parent(); operator != null; input = operator, operator = operator.parent()) {
-            JsonNode node = operator.node();
-            if (hasType(node, "LOGICAL_FILTER")) {
-                removesRows = true;
-                for (JsonNode predicate : node.path("expressions")) {
-                    filters.add(PlanExpressions.translatePredicate(predicate, input.node()));
-                }
-            } else if (!hasType(node, "LOGICAL_PROJECTION") && !isStubLimit(node)) {
-                Optional<ScanFilter> topRows = removesRows ? Optional.empty() : findTopRows(node, input.node());
-                topRows.ifPresent(filters::add);
-                break;
-            }
+        while (input.parent() != null && isRowOperator(input.parent().node())) {
+            input = input.parent();
+        }
+        PlanRows rows = describeRows(input.node());
+        List<ScanFilter> filters = new ArrayList<>(List.of(rows.filter()));
+        if (input.parent() != null) {
+            JsonNode consumer = input.parent().node();
+            findTopRows(consumer, input.node(), rows).ifPresent(filters::add);
+            filters.addAll(listJoinFilters(consumer, input.node(), rows, tablesByStubName));
         }
         return PlanExpressions.intersectFilters(filters);
+    }
+
+    /** Such an operator handles each row by itself, and so cannot notice a skipped one. */
+    private static boolean isRowOperator(JsonNode node) {
+        return hasType(node, "LOGICAL_FILTER") || hasType(node, "LOGICAL_PROJECTION") || isStubLimit(node);
+    }
+
+    /** Returns the first operator from {@code top} down that is no row operator. */
+    private static JsonNode findSource(JsonNode top) {
+        return isRowOperator(top) ? findSource(top.at("/children/0")) : top;
+    }
+
+    /** Describes the output of the row operators from {@code top} down to a scan. */
+    private static PlanRows describeRows(JsonNode top) {
+        List<ScanFilter> filters = new ArrayList<>();
+        List<PlanPredicate> predicates = new ArrayList<>();
+        for (JsonNode node = top; isRowOperator(node); node = node.at("/children/0")) {
+            if (hasType(node, "LOGICAL_FILTER")) {
+                JsonNode input = node.at("/children/0");
+                List<JsonNode> expressions =
+                        node.path("expressions").valueStream().toList();
+                filters.addAll(
+                        0, Lists.transform(expressions, term -> PlanExpressions.translatePredicate(term, input)));
+                expressions.forEach(term -> predicates.add(PlanPredicate.parsePredicate(term, input)));
+                if (expressions.isEmpty()) {
+                    predicates.add(new PlanPredicate.Unknown());
+                }
+            }
+        }
+        return new PlanRows(PlanExpressions.intersectFilters(filters), new PlanPredicate.Terms(false, predicates));
+    }
+
+    /** Recognizes the equalities by which {@code join} drops each row of {@code input} that matches no row of another stub. */
+    @SuppressWarnings("ReferenceEquality") // Both sides of a join can be equal.
+    private static List<ScanFilter> listJoinFilters(
+            JsonNode join, JsonNode input, PlanRows rows, Map<String, Supplier<TableSnapshot>> tablesByStubName) {
+        boolean isLeft = join.at("/children/0") == input;
+        JsonNode other = join.at(isLeft ? "/children/1" : "/children/0");
+        JsonNode source = findSource(other);
+        Supplier<TableSnapshot> otherTable =
+                tablesByStubName.get(source.at("/names/0").asText());
+        if (!hasType(join, "LOGICAL_COMPARISON_JOIN")
+                || !List.of("INNER", "SEMI", isLeft ? "RIGHT" : "LEFT")
+                        .contains(join.path("join_type").asText())
+                || !hasType(source, "LOGICAL_GET")
+                || otherTable == null) {
+            return List.of();
+        }
+        List<ScanFilter> filters = new ArrayList<>();
+        for (JsonNode condition : join.path("conditions")) {
+            JsonNode key = condition.path(isLeft ? "left" : "right");
+            JsonNode otherKey = condition.path(isLeft ? "right" : "left");
+            if (condition.path("comparison").asText().equals("COMPARE_EQUAL")
+                    && PlanValues.getType(key).equals(PlanValues.getType(otherKey))) {
+                PlanExpressions.findCastColumn(otherKey, other)
+                        .ifPresent(column -> filters.add(new JoinedRows(
+                                rows,
+                                otherTable,
+                                describeRows(other),
+                                column,
+                                (lower, upper) -> PlanExpressions.restrictValues(key, input, lower, upper))));
+            }
+        }
+        return filters;
     }
 
     private static boolean isStubLimit(JsonNode node) {
@@ -112,7 +179,12 @@ public final class DuckDbPlan {
     }
 
     /** Recognizes {@code ORDER BY column LIMIT n}, and a query of only {@code min(column)} or {@code max(column)}. */
-    private static Optional<ScanFilter> findTopRows(JsonNode node, JsonNode input) {
+    private static Optional<ScanFilter> findTopRows(JsonNode node, JsonNode input, PlanRows rows) {
+        if (!rows.predicate().canProveMatch()) {
+            return Optional.empty();
+        }
+        Function<ScanFilter.TopRows, ScanFilter> restrictRows =
+                topRows -> rows.equals(PlanRows.ALL) ? topRows : new FilteredTopRows(topRows, rows);
         if (hasType(node, "LOGICAL_TOP_N")) {
             JsonNode order = node.at("/orders/0");
             long rowCount = node.path("limit")
@@ -124,7 +196,8 @@ public final class DuckDbPlan {
                     .filter(column -> rowCount > 0
                             && order.path("null_order").asText().equals("NULLS LAST")
                             && (hasType(order, "ASCENDING") || hasType(order, "DESCENDING")))
-                    .map(column -> new ScanFilter.TopRows(column, hasType(order, "DESCENDING"), rowCount));
+                    .map(column -> new ScanFilter.TopRows(column, hasType(order, "DESCENDING"), rowCount))
+                    .map(restrictRows);
         }
         if (!hasType(node, "LOGICAL_AGGREGATE_AND_GROUP_BY")
                 || !node.path("groups").isEmpty()
@@ -141,7 +214,7 @@ public final class DuckDbPlan {
                     || column.isEmpty()) {
                 return Optional.empty();
             }
-            filters.add(new ScanFilter.TopRows(column.get(), name.equals("max"), 1));
+            filters.add(restrictRows.apply(new ScanFilter.TopRows(column.get(), name.equals("max"), 1)));
         }
         return Optional.of(PlanExpressions.uniteFilters(filters));
     }

@@ -35,7 +35,13 @@ record FilterCompiler(TableSnapshot table, LongAdder scannedBytes) {
             return compileRanges(List.of(range));
         }
         if (filter instanceof ScanFilter.TopRows topRows) {
-            return compileTopRows(topRows);
+            return compileTopRows(topRows, PlanRows.ALL);
+        }
+        if (filter instanceof FilteredTopRows filtered) {
+            return compileTopRows(filtered.topRows(), filtered.rows());
+        }
+        if (filter instanceof JoinedRows joined) {
+            return compileFilter(joined.findRanges(table, scannedBytes), depth);
         }
         if (depth == MAX_DEPTH) {
             return ALL_ROWS;
@@ -114,12 +120,12 @@ record FilterCompiler(TableSnapshot table, LongAdder scannedBytes) {
         return filter.build();
     }
 
-    private KeyFilter compileTopRows(ScanFilter.TopRows topRows) {
+    private KeyFilter compileTopRows(ScanFilter.TopRows topRows, PlanRows rows) {
         Column column = table.getSchema().getColumn(topRows.column());
         if (!SortKeys.hasKeys(column.type())) {
             return ALL_ROWS;
         }
-        TopRowSearch search = new TopRowSearch(table, column, topRows, scannedBytes);
+        TopRowSearch search = new TopRowSearch(table, column, topRows, rows, scannedBytes);
         return search.findLastKey()
                 .map(key -> topRows.isDescending() ? List.of(key, SortKeys.getMaxKey()) : List.of(new byte[0], key))
                 .map(keys -> mergeRanges(search.getStoredName(), new ArrayList<>(List.of(keys))))

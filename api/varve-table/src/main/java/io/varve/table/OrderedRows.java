@@ -26,7 +26,7 @@ final class OrderedRows {
     private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
     /** The heap of one key in {@link #newestRows}. */
-    private static final int KEY_BYTES = 144;
+    static final int KEY_BYTES = 144;
 
     /** The newest row of a key. {@code order} sorts like its value in the order column. */
     @SuppressWarnings("ArrayRecordComponent") // Each row has one instance, so the identity of the array suffices.
@@ -107,9 +107,7 @@ final class OrderedRows {
     void writeBlocks(Set<NewRow> outdatedRows, Consumer<EncodedBlock> consumer) {
         omittedRows = null;
         writtenBlockCount = 0;
-        List<BitSet> omitted =
-                supersededRows.stream().map(rows -> (BitSet) rows.clone()).toList();
-        outdatedRows.forEach(row -> omitted.get(row.blockIndex).set(row.row));
+        List<BitSet> omitted = listOmittedRows(outdatedRows);
         for (int index = 0; index < blocks.size(); index++) {
             EncodedBlock block = blocks.get(index);
             BitSet rows = omitted.get(index);
@@ -120,6 +118,26 @@ final class OrderedRows {
             writtenBlockCount += copies.size();
         }
         omittedRows = outdatedRows;
+    }
+
+    /** Returns the rows that {@link #writeBlocks} would omit, counted through all blocks. */
+    BitSet findSkippedRows(Set<NewRow> outdatedRows) {
+        List<BitSet> omitted = listOmittedRows(outdatedRows);
+        BitSet skipped = new BitSet();
+        int endRow = 0;
+        for (int index = 0; index < blocks.size(); index++) {
+            int firstRow = endRow;
+            omitted.get(index).stream().forEach(row -> skipped.set(firstRow + row));
+            endRow += BlockStatistics.parseMetadata(blocks.get(index).metadata).rowCount();
+        }
+        return skipped;
+    }
+
+    private List<BitSet> listOmittedRows(Set<NewRow> outdatedRows) {
+        List<BitSet> omitted =
+                supersededRows.stream().map(rows -> (BitSet) rows.clone()).toList();
+        outdatedRows.forEach(row -> omitted.get(row.blockIndex).set(row.row));
+        return omitted;
     }
 
     int getWrittenBlockCount() {

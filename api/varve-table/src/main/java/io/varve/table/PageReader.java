@@ -2,6 +2,7 @@ package io.varve.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.BufferValues;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class PageReader {
     private static final int MAX_PACKED_BLOCK_COUNT = 64;
     private static final int MAX_PACKED_VALUE_COUNT = 2 << 20;
+    private static final int MAX_FETCHED_BYTES = 8 << 20;
 
     /** A packed page ends with the block in which its {@linkplain PagePacker#estimateBytes size} reaches this. */
     private static final int MAX_PACKED_BYTES = 12 << 20;
@@ -81,17 +83,8 @@ public final class PageReader {
             ReadRows read, List<BlockSelection> blocks, List<? extends Source> sources) {
         Source first = sources.get(0);
         return first.runComputation(() -> describeFailure(read, blocks.get(0), () -> new PageReader(read)))
-                .thenCompose(reader -> {
-                    Set<String> storedNames = reader.listStoredNames();
-                    List<CompletableFuture<FetchedBlock>> fetches = new ArrayList<>();
-                    for (int index = 0; index < blocks.size(); index++) {
-                        fetches.add(reader.fetchBlock(blocks.get(index), sources.get(index), storedNames));
-                    }
-                    return CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new))
-                            .thenCompose(done -> first.runComputation(() -> reader.buildPage(fetches.stream()
-                                    .map(CompletableFuture::join)
-                                    .toList())));
-                });
+                .thenCompose(reader -> reader.fetchBlocks(blocks, sources)
+                        .thenCompose(fetched -> first.runComputation(() -> reader.buildPage(fetched))));
     }
 
     /** Returns the Arrow page of one block. */
@@ -108,15 +101,47 @@ public final class PageReader {
                 .collect(Collectors.toSet());
     }
 
-    private CompletableFuture<FetchedBlock> fetchBlock(BlockSelection block, Source source, Set<String> storedNames) {
-        CompletableFuture<FetchedContent> content = block.hasHead()
-                ? ColumnFetch.fetchColumns(source, block.getHead(), storedNames, filter)
-                : source.fetchBlock()
-                        .thenCompose(data -> SectionedFrame.isSectioned(data)
-                                ? source.runComputation(
-                                        () -> describeFailure(read, block, () -> ColumnFetch.splitFrame(source, data)))
-                                : CompletableFuture.completedFuture(wrapBlock(source.getDescriptor(), data)));
-        return content.thenApply(fetched -> new FetchedBlock(block, source.getDescriptor(), fetched));
+    /** Fetches the first of {@code blocks}, as far as {@link #MAX_FETCHED_BYTES} allows. Only their heads tell the sizes of the columns. */
+    private CompletableFuture<List<FetchedBlock>> fetchBlocks(
+            List<BlockSelection> blocks, List<? extends Source> sources) {
+        Set<String> storedNames = listStoredNames();
+        List<CompletableFuture<Optional<ColumnFetch>>> heads = Streams.zip(
+                        blocks.stream(),
+                        sources.stream(),
+                        (block, source) -> block.hasHead()
+                                ? ColumnFetch.fetchHead(source, block.getHead()).thenApply(Optional::of)
+                                : CompletableFuture.completedFuture(Optional.<ColumnFetch>empty()))
+                .toList();
+        return awaitAll(heads).thenCompose(columnFetches -> {
+            List<CompletableFuture<FetchedBlock>> fetches = new ArrayList<>();
+            for (long byteCount = 0; fetches.size() < blocks.size() && byteCount < MAX_FETCHED_BYTES; ) {
+                BlockSelection block = blocks.get(fetches.size());
+                Source source = sources.get(fetches.size());
+                Optional<ColumnFetch> columnFetch = columnFetches.get(fetches.size());
+                byteCount += columnFetch
+                        .map(fetch -> fetch.countStoredBytes(storedNames))
+                        .orElse(0L);
+                fetches.add(columnFetch
+                        .map(fetch -> fetch.fetchColumns(storedNames, filter))
+                        .orElseGet(() -> fetchWholeBlock(block, source))
+                        .thenApply(content -> new FetchedBlock(block, source.getDescriptor(), content)));
+            }
+            return awaitAll(fetches);
+        });
+    }
+
+    /** Waits for the others after a failure too, because they may still reserve memory. */
+    private static <T> CompletableFuture<List<T>> awaitAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+                .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    private CompletableFuture<FetchedContent> fetchWholeBlock(BlockSelection block, Source source) {
+        return source.fetchBlock()
+                .thenCompose(data -> SectionedFrame.isSectioned(data)
+                        ? source.runComputation(
+                                () -> describeFailure(read, block, () -> ColumnFetch.splitFrame(source, data)))
+                        : CompletableFuture.completedFuture(wrapBlock(source.getDescriptor(), data)));
     }
 
     private static FetchedContent wrapBlock(BlockDescriptor descriptor, ByteString data) {

@@ -81,6 +81,15 @@ final class PendingBlocks implements AutoCloseable {
         return rows;
     }
 
+    /** Returns the row counts of the copies of {@code table} before the one at {@code endIndex}. */
+    List<Integer> listCopyRowCounts(String table, int endIndex) {
+        return copies.stream()
+                .limit(endIndex)
+                .filter(copy -> copy.table().equals(table) && copy.rowCount() > 0)
+                .map(Copy::rowCount)
+                .toList();
+    }
+
     /** Returns the number of rows in the copies that the commit adds to {@code table}. */
     long getCopiedRowCount(String table) {
         return copies.stream()

@@ -109,6 +109,16 @@ final class PlanExpressions {
                 : Optional.empty();
     }
 
+    /** Like {@link #findColumn}, but {@code expression} may be a cast that changes no number. */
+    static Optional<String> findCastColumn(JsonNode expression, JsonNode input) {
+        JsonNode source = getArgument(listArguments(expression), 0);
+        boolean isExactCast = hasType(expression, "OPERATOR_CAST")
+                && PlanValues.getDomain(expression) == Domain.NUMBER
+                && PlanValues.getDomain(source) == Domain.NUMBER
+                && PlanValues.isExactCast(source, expression);
+        return findColumn(isExactCast ? source : expression, input);
+    }
+
     static String getFunctionName(JsonNode function) {
         JsonNode path = function.at("/qname/path");
         return (path.isEmpty() ? function.path("name") : path.path(path.size() - 1)).asText();
@@ -144,7 +154,7 @@ final class PlanExpressions {
     }
 
     /** Selects the rows for which {@code expression} is within the inclusive bounds, which are {@link PlanValues}. */
-    private static ScanFilter restrictValues(
+    static ScanFilter restrictValues(
             JsonNode expression, JsonNode input, @Nullable Object lower, @Nullable Object upper) {
         WorkMeter.recordWork(0);
         Domain domain = PlanValues.getDomain(expression);
@@ -246,7 +256,7 @@ final class PlanExpressions {
     }
 
     /** DuckDB 1.5 names the arguments of comparisons and casts, and 2.0 lists them like those of any function. */
-    private static List<JsonNode> listArguments(JsonNode expression) {
+    static List<JsonNode> listArguments(JsonNode expression) {
         List<JsonNode> arguments = new ArrayList<>();
         expression.path("children").forEach(arguments::add);
         Stream.of("child", "left", "right", "input", "lower", "upper")
@@ -255,7 +265,7 @@ final class PlanExpressions {
         return arguments;
     }
 
-    private static JsonNode getArgument(List<JsonNode> arguments, int index) {
+    static JsonNode getArgument(List<JsonNode> arguments, int index) {
         return index < arguments.size() ? arguments.get(index) : MissingNode.getInstance();
     }
 

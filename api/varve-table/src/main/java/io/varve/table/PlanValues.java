@@ -1,12 +1,18 @@
 package io.varve.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
+import com.google.common.primitives.Bytes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
 /** The types and constants of a {@link DuckDbPlan}. A value is a {@link String}, or a {@link BigDecimal}, which for a time counts seconds since 1970. */
@@ -89,6 +95,47 @@ final class PlanValues {
             case TIME -> parseTime(getTypeName(constant), value);
             case OTHER -> null;
         };
+    }
+
+    /** Returns the non-null value at {@code row}, or null if it is not finite or has no {@link Domain}. */
+    static @Nullable Object readValue(ArrowArray array, int row) {
+        ArrowType type = array.getType();
+        if (type instanceof ArrowType.Utf8) {
+            return new String(array.getBytes(row), UTF_8);
+        }
+        if (!(type instanceof ArrowType.Int
+                || type instanceof ArrowType.Decimal
+                || type instanceof ArrowType.FloatingPoint
+                || type instanceof ArrowType.Date
+                || type instanceof ArrowType.Timestamp)) {
+            return null;
+        }
+        byte[] bytes = array.getBytes(row);
+        Bytes.reverse(bytes);
+        BigInteger bits = type instanceof ArrowType.Int integer && !integer.getIsSigned()
+                ? new BigInteger(1, bytes)
+                : new BigInteger(bytes);
+        if (type instanceof ArrowType.FloatingPoint) {
+            double number = bytes.length == Float.BYTES
+                    ? Float.intBitsToFloat(bits.intValue())
+                    : Double.longBitsToDouble(bits.longValue());
+            return Double.isFinite(number) ? new BigDecimal(number) : null;
+        }
+        if (type instanceof ArrowType.Date) {
+            return parseTime("DATE", BigIntegerNode.valueOf(bits));
+        }
+        if (type instanceof ArrowType.Timestamp) {
+            BigDecimal seconds = parseTime("TIMESTAMP_NS", BigIntegerNode.valueOf(bits));
+            return seconds == null ? null : seconds.multiply(BigDecimal.valueOf(ArrowTypes.getUnitNanos(type)));
+        }
+        return new BigDecimal(bits, type instanceof ArrowType.Decimal decimal ? decimal.getScale() : 0);
+    }
+
+    /** Compares two values of one {@link Domain}. */
+    static int compareValues(Object first, Object second) {
+        return first instanceof String text
+                ? Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) second).getBytes(UTF_8))
+                : ((BigDecimal) first).compareTo((BigDecimal) second);
     }
 
     /** Returns {@code value} as the bound of a {@link ColumnRange}. */

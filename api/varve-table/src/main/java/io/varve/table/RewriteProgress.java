@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** What the attempts of a transaction have found out about the blocks of one table, under one schema. All row indexes are stored ones. */
 final class RewriteProgress {
     /** @param source the block as it was read. Its copy lacks the rows that were marked then, and {@code deletedRows} */
-    record Removal(BlockInfo source, BitSet deletedRows) {}
+    record Removal(BlockInfo source, BitSet deletedRows) {
+        BitSet getOmittedRows() {
+            BitSet omittedRows = source.getMarkedRows();
+            omittedRows.or(deletedRows);
+            return omittedRows;
+        }
+    }
 
     final byte[] metadata;
     final @Nullable KeyLookup lookup;
@@ -123,10 +129,12 @@ final class RewriteProgress {
 
     /** Returns the rows of a removed block that others have marked since its read, counted among the rows of its copy. */
     BitSet findLateMarks(long blockId) {
-        Removal removal = requireNonNull(removals.get(blockId));
-        BitSet omittedRows = removal.source().getMarkedRows();
-        omittedRows.or(removal.deletedRows());
-        return RowIndexes.toVisible(getCandidate(blockId).getMarkedRows(), omittedRows);
+        return RowIndexes.toVisible(
+                getCandidate(blockId).getMarkedRows(), getRemoval(blockId).getOmittedRows());
+    }
+
+    Removal getRemoval(long blockId) {
+        return requireNonNull(removals.get(blockId));
     }
 
     /** Counts the rows that the removed blocks have now. */
@@ -167,7 +175,7 @@ final class RewriteProgress {
         removals.forEach((blockId, removal) -> commit.declareDeletedRows(table, blockId, removal.deletedRows()));
     }
 
-    private BlockInfo getCandidate(long blockId) {
+    BlockInfo getCandidate(long blockId) {
         return requireNonNull(candidates.get(blockId));
     }
 }

@@ -5,7 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.List;
 
 /** The rows of a table that a scan must return. It may return others too, so the caller still evaluates its own predicate. */
-public sealed interface ScanFilter permits ColumnRange, ScanFilter.AllOf, ScanFilter.AnyOf, ScanFilter.TopRows {
+public sealed interface ScanFilter
+        permits ColumnRange, ScanFilter.AllOf, ScanFilter.AnyOf, ScanFilter.TopRows, FilteredTopRows, JoinedRows {
     ScanFilter ALL_ROWS = new AllOf(List.of());
 
     /** The rows that each of {@code filters} selects. */

@@ -10,11 +10,13 @@ import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.WorkMeter;
+import io.varve.protocol.v1.RowMove;
 import io.varve.table.CompactionPlan.Group;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.stream.LongStream;
  * After a conflict it keeps its work up to the first {@link Segment} of which a block is gone, so that a long rewrite can finish beside the
  * compaction of new blocks. Beside upserts, its copies <em>inherit</em> their marks. For example, a compaction merges blocks of 10 and 20 rows,
  * and loses to an upsert that marks row 3 of the second. Its next attempt reads no block, and commits the same copy with row 13 marked.
+ * That attempt also declares its {@link RowMoves}, so it cannot lose to a further upsert.
  */
 final class TableRewriter {
     /** For one table and attempt. Each segment costs a savepoint. */
@@ -74,6 +77,8 @@ final class TableRewriter {
     private BlockWindow mergeWindow = BlockWindow.ofWholeTable();
     private boolean hasRemainingBlocks;
     private boolean hasReadBlocks;
+    private int attemptCount;
+    private RowMoves moves = new RowMoves();
 
     TableRewriter(Database database, PendingBlocks blocks) {
         this.database = database;
@@ -137,6 +142,11 @@ final class TableRewriter {
         getInheritedMarks(edit)
                 .forEach((index, rows) -> commit.markAddedRows(edit.getName(), edit.countNewBlocks() + index, rows));
         boolean removesBlocks = !progress.getRemovedBlockIds().isEmpty();
+        // Most rewrites meet no upsert, and need not pay for the moves.
+        if (removesBlocks && attemptCount > 1) {
+            commit.declareMoves(
+                    edit.getName(), listMoves(edit), blocks.listCopyRowCounts(edit.getName(), Integer.MAX_VALUE));
+        }
         if (removesBlocks && edit.isCompacted()) {
             commit.declareRowsUnchanged(edit.getName());
         } else if (progressByEdit.values().stream()
@@ -151,6 +161,8 @@ final class TableRewriter {
     /** Applies {@code edits} to their bases. With {@code keepsNewRows}, only rows of the first call's bases are deleted. */
     void rewriteTables(Collection<TableEdit> edits, boolean keepsNewRows) {
         hasReadBlocks = false;
+        attemptCount++;
+        moves = new RowMoves();
         progressByEdit
                 .entrySet()
                 .removeIf(entry -> !Arrays.equals(
@@ -311,6 +323,25 @@ final class TableRewriter {
                 .filter(segment -> segment.edit.equals(edit))
                 .forEach(segment -> marks.putAll(segment.inheritedMarks));
         return marks;
+    }
+
+    private List<RowMove> listMoves(TableEdit edit) {
+        RewriteProgress progress = getProgress(edit);
+        List<RowMove> described = new ArrayList<>();
+        for (Segment segment : Iterables.filter(segments, segment -> segment.edit.equals(edit))) {
+            long firstPosition = blocks.listCopyRowCounts(edit.getName(), segment.firstCopyIndex).stream()
+                    .mapToLong(count -> count)
+                    .sum();
+            segment.firstRows.forEach((blockId, firstRow) -> moves.describeMove(
+                            progress.getRemoval(blockId),
+                            progress.getCandidate(blockId),
+                            segment.positions.orElseThrow(),
+                            firstRow,
+                            firstPosition)
+                    .ifPresent(described::add));
+        }
+        described.sort(Comparator.comparingLong(RowMove::getBlockId));
+        return described;
     }
 
     /** Returns at least one segment, with the candidates that must still be read. */

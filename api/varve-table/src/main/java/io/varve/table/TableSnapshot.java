@@ -1,5 +1,7 @@
 package io.varve.table;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.varve.client.BlockInfo;
 import io.varve.client.Listing;
@@ -18,12 +20,18 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.jspecify.annotations.Nullable;
 
 /** A typed table in one version. It is thread-safe and holds no resources. */
 public final class TableSnapshot {
+    private static final int MAX_CACHED_BLOCK_COUNT = 4000;
+
     private final Snapshot snapshot;
     private final TableInfo info;
     private final StoredSchema schema;
+
+    /** Null unless this is a result of {@link #withCachedListing}. It returns empty for a large table. */
+    private @Nullable Supplier<Optional<List<BlockInfo>>> cachedListing;
 
     /** The totals of a table's blocks. */
     public record Size(long rowCount, long blockCount, long storedBytes) {}
@@ -59,6 +67,15 @@ public final class TableSnapshot {
             }
             return Optional.empty();
         }
+    }
+
+    /** Returns the same table, which keeps its list of blocks in memory if that is short. Planning a query lists a table several times. */
+    public TableSnapshot withCachedListing() {
+        TableSnapshot cached = new TableSnapshot(snapshot, info, schema);
+        cached.cachedListing = Suppliers.memoize(() -> Optional.<List<BlockInfo>>of(ImmutableList.copyOf(
+                        Iterables.limit(snapshot.listBlocks(getName()), MAX_CACHED_BLOCK_COUNT + 1)))
+                .filter(blocks -> blocks.size() <= MAX_CACHED_BLOCK_COUNT));
+        return cached;
     }
 
     public String getName() {
@@ -122,8 +139,9 @@ public final class TableSnapshot {
 
     Iterable<BlockInfo> listBlocks(List<ColumnRange> ranges) {
         RowBounds bounds = RowBounds.ofRanges(this, ranges);
+        Optional<List<BlockInfo>> cached = cachedListing == null ? Optional.empty() : cachedListing.get();
         return Iterables.filter(
-                snapshot.listBlocks(getName()),
+                cached.isPresent() ? cached.get() : snapshot.listBlocks(getName()),
                 block -> ranges.isEmpty() || bounds.mayOverlap(BlockStatistics.ofBlock(getName(), block)));
     }
 

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableTransaction implements AutoCloseable {
     private static final int MAX_ATTEMPTS = 100;
+    private static final int MAX_IMMEDIATE_ATTEMPTS = 16;
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Job job;
@@ -300,9 +301,8 @@ public final class TableTransaction implements AutoCloseable {
                 }
             }
             snapshot = null;
-            if (!rewriter.hasReadBlocks() && edits.values().stream().noneMatch(TableEdit::writesRows)) {
-                // It only inherited marks, and races with upserts that do not notice it. A delay would not improve its
-                // next chance.
+            if (!rewriter.hasReadBlocks() && attempt <= MAX_IMMEDIATE_ATTEMPTS) {
+                // The next attempt copies nothing either. A delay would only favor the writers that came later.
                 continue;
             }
             // Of the writers that start an attempt on one block together, only one can succeed.

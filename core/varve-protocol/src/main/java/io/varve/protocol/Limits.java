@@ -30,6 +30,9 @@ public final class Limits {
     /** Includes the earlier marks of the commit's marked blocks, because the leader decodes them all. */
     public static final int MAX_MARKED_ROWS_PER_COMMIT = 500_000;
 
+    /** The rows and positions that the moves of a commit list. */
+    public static final int MAX_MOVE_ENTRIES_PER_COMMIT = 1_000_000;
+
     /** Applies to the {@code deleted_rows} of a commit, which its manifest holds. */
     public static final int MAX_DECLARED_ROWS_PER_COMMIT = 50_000;
 

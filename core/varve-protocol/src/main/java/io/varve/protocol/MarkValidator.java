@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.varve.protocol.RequestValidator.checkLimit;
 
 import io.varve.protocol.v1.RowMarks;
+import io.varve.protocol.v1.RowMove;
 import io.varve.protocol.v1.TableChange;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,42 @@ final class MarkValidator {
         }
         checkLimit("Marked row count", rowCount, Limits.MAX_MARKED_ROWS_PER_COMMIT);
         checkLimit("Row count of deleted_rows", declaredRowCount, Limits.MAX_DECLARED_ROWS_PER_COMMIT);
+        int moveCount = 0;
+        int entryCount = 0;
+        for (TableChange change : changes) {
+            moveCount += change.getMovesCount();
+            entryCount += validateMoves(change);
+        }
+        checkLimit("Move count", moveCount, Limits.MAX_MARKED_BLOCKS_PER_COMMIT);
+        checkLimit("Entry count of moves", entryCount, Limits.MAX_MOVE_ENTRIES_PER_COMMIT);
+    }
+
+    /** Returns the number of their rows and positions. */
+    private static int validateMoves(TableChange change) {
+        if (change.getMovesCount() == 0 && change.getCopyRowCountsCount() == 0) {
+            return 0;
+        }
+        checkArgument(
+                change.getCopyRowCountsCount() <= change.getStagedBlockCount() + change.getAddedBlocksCount()
+                        && change.getCopyRowCountsList().stream().allMatch(count -> count > 0),
+                "The copy_row_counts of table '%s' are more than its added blocks, or are not from 1 to 2^31 - 1",
+                change.getTable());
+        Set<Long> removedIds = new HashSet<>(change.getRemovedBlockIdsList());
+        int entryCount = 0;
+        long previousId = 0;
+        for (RowMove move : change.getMovesList()) {
+            checkArgument(
+                    move.getBlockId() > previousId && removedIds.contains(move.getBlockId()),
+                    "The moves of table '%s' have block %s after %s; expected ascending ones of removed_block_ids",
+                    change.getTable(),
+                    move.getBlockId(),
+                    previousId);
+            previousId = move.getBlockId();
+            validateOrder(change.getTable(), move.getMarkedRowsList());
+            validateOrder(change.getTable(), move.getOmittedRowsList());
+            entryCount += move.getMarkedRowsCount() + move.getOmittedRowsCount() + move.getPositionsCount();
+        }
+        return entryCount;
     }
 
     /** Returns their number. */
@@ -97,16 +134,19 @@ final class MarkValidator {
 
     private static void validateRows(String table, RowMarks marks) {
         checkArgument(marks.getRowsCount() > 0, "One of the marks of table '%s' has no rows", table);
+        validateOrder(table, marks.getRowsList());
+    }
 
+    private static void validateOrder(String table, List<Integer> rows) {
         int previous = -1;
-        for (int index = 0; index < marks.getRowsCount(); index++) {
+        for (int row : rows) {
             checkArgument(
-                    marks.getRows(index) > previous,
+                    row > previous,
                     "The marks of table '%s' have row %s after %s; expected ascending rows from 0 to 2^31 - 1",
                     table,
-                    marks.getRows(index),
+                    row,
                     previous);
-            previous = marks.getRows(index);
+            previous = row;
         }
     }
 }

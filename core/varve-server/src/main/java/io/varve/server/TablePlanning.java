@@ -3,7 +3,9 @@ package io.varve.server;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import io.varve.client.Database;
+import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import io.varve.client.VarveException;
 import io.varve.engine.flow.FlowControl;
@@ -27,6 +29,7 @@ import io.varve.table.ScanFilter;
 import io.varve.table.ScanPlanner;
 import io.varve.table.TableException;
 import io.varve.table.TableSnapshot;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -94,12 +97,16 @@ final class TablePlanning {
     }
 
     private static KeyFilter findFilter(Database database, PlanScan scan) {
+        Supplier<Snapshot> snapshot = Suppliers.memoize(() -> database.getSnapshot(scan.getVersion()));
+        Map<String, Supplier<TableSnapshot>> joinedTables = Maps.transformValues(
+                scan.getJoinedTablesMap(), table -> () -> TableSnapshot.open(snapshot.get(), table));
         AtomicReference<ScanFilter> filter = new AtomicReference<>(ScanFilter.ALL_ROWS);
-        WorkMeter.runComputation(() -> filter.set(new DuckDbPlan(scan.getDuckdbPlan()).findFilter(scan.getStubName())));
+        WorkMeter.runComputation(
+                () -> filter.set(new DuckDbPlan(scan.getDuckdbPlan()).findFilter(scan.getStubName(), joinedTables)));
         if (ScanFilter.ALL_ROWS.equals(filter.get())) {
             return KeyFilter.getDefaultInstance();
         }
-        TableSnapshot table = TableSnapshot.open(database.getSnapshot(scan.getVersion()), scan.getTable());
+        TableSnapshot table = TableSnapshot.open(snapshot.get(), scan.getTable());
         return new ScanPlanner(table, requireNonNull(filter.get())).getKeyFilter();
     }
 }

@@ -11,11 +11,16 @@ import io.varve.client.TableDiff;
 import io.varve.client.VersionInfo;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -142,6 +147,60 @@ class MarkTest extends TransactionTestBase {
         assertThat(Arrays.mismatch(actual, expected))
                 .as("the first id that differs")
                 .isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"merge", "sort", "delete"})
+    void rewriteCommitsAlthoughAnUpsertPrecedesEachAttempt(String rewrite) {
+        for (int start = 900; start >= 0; start -= 100) {
+            appendRows(database, listRows(start, start + 100, 0));
+        }
+        upsertIds(id -> id < 1000 && id % 100 == 1, 1);
+        for (int attempt = 2; attempt < 10; attempt++) {
+            int remainder = attempt;
+            beforeCommits.add(() -> upsertIds(id -> id < 1000 && id % 100 == remainder, remainder));
+        }
+        Table table = new Table(observedDatabase, "t");
+
+        switch (rewrite) {
+            case "merge" -> table.compactBlocks(WriteOptions.DEFAULT);
+            case "sort" -> table.sortRows(KEY, WriteOptions.DEFAULT);
+            default ->
+                table.deleteRows(
+                        SCHEMA, List.of(), block -> matchRows(block, row -> row.id() % 100 == 0), WriteOptions.DEFAULT);
+        }
+
+        assertThat(countCommits()).isEqualTo(2);
+        assertThat(readRows())
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 1000)
+                        .filter(id -> id % 100 != 0 || !rewrite.equals("delete"))
+                        .mapToObj(id -> new Row(id, id % 100 <= 3 ? id % 100 : 0))
+                        .toList());
+    }
+
+    @Test
+    void changesOfAnUpsertCanOmitAllButTheKeyOfItsDeletedRows() {
+        appendRows(database, listRows(0, LARGE_ROW_COUNT, 7));
+        upsertIds(id -> id % 300_000 == 1, 8);
+
+        List<ChangedRows> changes =
+                ImmutableList.copyOf(TableChanges.open(observedDatabase, "t", 1).withDeleteColumns(KEY));
+
+        List<Long> deletedIds = new ArrayList<>();
+        for (ChangedRows changed : changes.subList(0, changes.size() - 1)) {
+            try (BufferAllocator allocator = new RootAllocator();
+                    VectorSchemaRoot rows = changed.rows().readRows(SCHEMA.columns(), allocator)) {
+                assertThat(rows.getRowCount()).isOne();
+                assertThat(rows.getVector("value").isNull(0)).isTrue();
+                deletedIds.add(((BigIntVector) rows.getVector("id")).get(0));
+            }
+        }
+        assertThat(deletedIds).containsExactly(1L, 300_001L, 600_001L);
+        assertThat(readBlock(changes.get(3).rows())).hasSize(3).allMatch(row -> row.value() == 8);
+        assertThat(observedRequests)
+                .filteredOn(request -> request.getReadBlock().getVersion() == 1)
+                .isNotEmpty()
+                .allMatch(request -> request.getReadBlock().getRangesCount() == 1);
     }
 
     @Test

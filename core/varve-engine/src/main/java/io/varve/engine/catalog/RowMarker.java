@@ -23,7 +23,8 @@ import io.varve.protocol.v1.TableDelta;
  * <p>Invariant: each row leaves a table at most once, and never returns except by a restore. So a commit marks only unmarked rows of
  * live blocks, and removes a block only with the vector that its client saw. For example, a compaction reads block 3, an upsert marks
  * row 7 of it, and the compaction's removal is refused: its copy would bring row 7 back. In the other order the upsert is refused, because
- * its mark would miss the copy. Two upserts that mark different rows of block 3 both succeed.
+ * its mark would miss the copy. Two upserts that mark different rows of block 3 both succeed, and so does a rewrite whose
+ * removals a {@link MarkMover} checks.
  */
 final class RowMarker {
     private final Decision decision;
@@ -45,8 +46,11 @@ final class RowMarker {
         this.isDryRun = isDryRun;
     }
 
-    /** Refuses the removal at {@code index} of {@code change} unless the block has the vector that the change names. */
+    /** Refuses the removal at {@code index} of {@code change} unless the block has the vector that the change names, or a move. */
     static void checkRemoval(IndexView view, byte[] blockKey, Lineage lineage, TableChange change, int index) {
+        if (MarkMover.hasMove(change, change.getRemovedBlockIds(index))) {
+            return;
+        }
         long expected = change.getRemovedVectorVersionsCount() == 0 ? 0 : change.getRemovedVectorVersions(index);
         long actual = DeletionVectors.findEntry(view, blockKey, lineage).getVersion();
         if (actual != expected) {

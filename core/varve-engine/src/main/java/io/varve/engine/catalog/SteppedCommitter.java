@@ -128,9 +128,10 @@ public final class SteppedCommitter {
     }
 
     private static boolean marksStagedBlock(TableChange change) {
-        return change.getMarksList().stream()
-                .anyMatch(marks ->
-                        marks.hasAddedBlockIndex() && marks.getAddedBlockIndex() < change.getStagedBlockCount());
+        return (change.getMovesCount() > 0 && change.getStagedBlockCount() > 0)
+                || change.getMarksList().stream()
+                        .anyMatch(marks -> marks.hasAddedBlockIndex()
+                                && marks.getAddedBlockIndex() < change.getStagedBlockCount());
     }
 
     private void endStepIfFull() {
@@ -323,6 +324,7 @@ public final class SteppedCommitter {
             }
             // Each step checks only its own removals and batches.
             change.getRemovedVectorVersionsList().forEach(stream::putLong);
+            change.getMovesList().forEach(move -> stream.putLong(move.getBlockId()));
             if (change.hasFormatCheck()) {
                 stream.putByteArray(change.getFormatCheck().toByteArray());
             }

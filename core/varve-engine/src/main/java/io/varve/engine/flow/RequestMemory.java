@@ -81,6 +81,11 @@ public final class RequestMemory {
             }
             extraBytes +=
                     (long) Long.BYTES * (change.getRemovedBlockIdsCount() + change.getRemovedVectorVersionsCount());
+            for (int index = 0; index < change.getMovesCount(); index++) {
+                elementCount++;
+                // A number takes at least one byte in the request.
+                extraBytes += (long) Integer.BYTES * change.getMoves(index).getSerializedSize();
+            }
             for (int index = 0; index < change.getMarksCount(); index++) {
                 extraBytes += (long) Integer.BYTES * change.getMarks(index).getRowsCount();
             }

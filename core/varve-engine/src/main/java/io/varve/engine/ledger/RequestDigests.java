@@ -171,6 +171,8 @@ public final class RequestDigests {
             }
             change.getRemovedVectorVersionsList().forEach(stream::putLong);
             change.getDeletedRowsList().forEach(rows -> stream.putByteArray(rows.toByteArray()));
+            change.getMovesList().forEach(move -> stream.putByteArray(move.toByteArray()));
+            change.getCopyRowCountsList().forEach(stream::putInt);
             if (change.getRowsUnchanged()) {
                 stream.putString("rows_unchanged");
             }

@@ -2,7 +2,6 @@ package io.varve.server.routing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.MemoryPool.Stage;
@@ -88,9 +87,9 @@ record RowOperations(FlowControl flowControl) {
                     () -> wrapPage(RowCodec.describeColumns(read.getTableMetadata())));
         }
         List<BlockSelection> wholeBlocks =
-                Lists.transform(blocks, block -> block.toBuilder().clearHead().build());
+                List.of(blocks.get(0).toBuilder().clearHead().build());
         return readPage(task, request, blocks, blockReader)
-                // Only the whole block tells whether the request or the object is wrong.
+                // Only the whole block tells whether the request or the object is wrong. A page may end after it.
                 .thenCompose(response ->
                         Failures.hasCode(response, FailureCode.INVALID_ARGUMENT) && !wholeBlocks.equals(blocks)
                                 ? readPage(task, request, wholeBlocks, blockReader)

@@ -13,6 +13,7 @@ import io.varve.protocol.BlockHeader;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.RowMove;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.Trace;
 import java.nio.ByteBuffer;
@@ -200,12 +201,25 @@ final class MarkWorkload {
 
         private CommitBuilder newCompaction(List<StoredBlock> blocks) {
             CommitBuilder commit = database.newCommit().declareRowsUnchanged(TABLE);
-            blocks.forEach(block -> commit.removeBlock(TABLE, block.info));
-            return addBlock(
-                    commit,
-                    blocks.stream()
-                            .flatMap(block -> block.listUnmarkedRows().stream())
-                            .toList());
+            List<Row> rows = new ArrayList<>();
+            List<RowMove> moves = new ArrayList<>();
+            for (StoredBlock block : blocks) {
+                commit.removeBlock(TABLE, block.info);
+                List<Integer> markedRows =
+                        block.info.getMarkedRows().stream().boxed().toList();
+                // Without a move, the leader must refuse a late mark instead.
+                if (block.info.getId() % 4 != 0) {
+                    moves.add(RowMove.newBuilder()
+                            .setBlockId(block.info.getId())
+                            .addAllMarkedRows(markedRows)
+                            .addAllOmittedRows(markedRows)
+                            .setFirstPosition(rows.size())
+                            .build());
+                }
+                rows.addAll(block.listUnmarkedRows());
+            }
+            moves.sort(Comparator.comparingLong(RowMove::getBlockId));
+            return addBlock(commit, rows).declareMoves(TABLE, moves, rows.isEmpty() ? List.of() : List.of(rows.size()));
         }
 
         private CompletableFuture<CommitResult> copyWithMarks(List<StoredBlock> blocks) {

@@ -14,6 +14,7 @@ import io.varve.client.VersionConflictException;
 import io.varve.client.VersionExpiredException;
 import io.varve.protocol.BlockHeader;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.RowMove;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
@@ -37,6 +38,29 @@ final class MarkScenarioTest extends ScenarioTestBase {
 
         rewriteBlock(listBlocks().get(0));
         assertThatThrownBy(() -> markRow(block, 1)).isInstanceOf(NotFoundException.class);
+    }
+
+    @Test
+    void leaderMovesAMissedMarkToTheCopy() {
+        markRow(appendBlock(), 0);
+        BlockInfo block = listBlocks().get(0);
+        markRow(block, 3);
+
+        moveBlock(block, List.of(0, 1));
+
+        assertThat(listBlocks().get(0).getMarkedRows().stream()).containsExactly(1);
+    }
+
+    @Test
+    void moveIsRefusedIfItsOmittedRowWasMarkedOrUnmarked() {
+        BlockInfo unmarked = appendBlock();
+        markRow(unmarked, 0);
+        BlockInfo marked = listBlocks().get(0);
+
+        assertThatThrownBy(() -> moveBlock(unmarked, List.of(0))).isInstanceOf(VersionConflictException.class);
+
+        await(database.newRestore(unmarked.getAddedVersion()).commitAsync());
+        assertThatThrownBy(() -> moveBlock(marked, List.of(0))).isInstanceOf(VersionConflictException.class);
     }
 
     @Test
@@ -141,6 +165,18 @@ final class MarkScenarioTest extends ScenarioTestBase {
 
     private void rewriteBlock(BlockInfo block) {
         await(newAppend().removeBlock(TABLE, block).commitAsync());
+    }
+
+    private void moveBlock(BlockInfo block, List<Integer> omittedRows) {
+        RowMove move = RowMove.newBuilder()
+                .setBlockId(block.getId())
+                .addAllMarkedRows(block.getMarkedRows().stream().boxed().toList())
+                .addAllOmittedRows(omittedRows)
+                .build();
+        await(newAppend()
+                .removeBlock(TABLE, block)
+                .declareMoves(TABLE, List.of(move), List.of(4))
+                .commitAsync());
     }
 
     private List<BlockInfo> listBlocks() {

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.varve.table.ColumnRange;
 import io.varve.table.DuckDbPlan;
 import io.varve.table.ScanFilter;
+import io.varve.table.TableSnapshot;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,12 @@ final class FilterFinder {
 
     /** Returns the rows that {@code sql} needs of each of {@code views}, at the time of the session's transaction. */
     static Map<String, ScanFilter> findFilters(SqlSession session, String sql, Collection<String> views) {
+        return findFilters(session, sql, views, Map.of());
+    }
+
+    /** Like {@link #findFilters(SqlSession, String, Collection)}. The results may read the keys of a join from {@code tables}, by view name. */
+    static Map<String, ScanFilter> findFilters(
+            SqlSession session, String sql, Collection<String> views, Map<String, TableSnapshot> tables) {
         Map<String, String> stubNames = new HashMap<>();
         StringBuilder setup = new StringBuilder("SET disabled_optimizers = '" + DuckDbPlan.DISABLED_OPTIMIZERS + "';");
         StringBuilder cleanup = new StringBuilder("RESET disabled_optimizers;");
@@ -51,7 +59,9 @@ final class FilterFinder {
                     return new DuckDbPlan(result.getString(1));
                 });
         session.execute(cleanup.toString());
-        return Map.copyOf(Maps.transformValues(stubNames, plan::findFilter));
+        Map<String, Supplier<TableSnapshot>> tablesByStubName = new HashMap<>();
+        tables.forEach((view, table) -> tablesByStubName.put(stubNames.get(view), () -> table));
+        return Map.copyOf(Maps.transformValues(stubNames, stubName -> plan.findFilter(stubName, tablesByStubName)));
     }
 
     /** Returns ranges that each contain all rows of {@code filter}, which {@link #findFilters} returned. */

@@ -28,7 +28,7 @@ final class SnapshotViews {
             session.beginTransaction(() -> {
                 earlierScannedBytes = getScannedBytes();
                 planners.clear();
-                FilterFinder.findFilters(session, sql, namedTables.keySet())
+                FilterFinder.findFilters(session, sql, namedTables.keySet(), namedTables)
                         .forEach((name, filter) ->
                                 planners.put(name, new ScanPlanner(requireNonNull(namedTables.get(name)), filter)));
             });
@@ -70,7 +70,7 @@ final class SnapshotViews {
             }
             TableInfo info = selectTable(candidates, spellings);
             try {
-                TableSnapshot table = new TableSnapshot(snapshot, info);
+                TableSnapshot table = new TableSnapshot(snapshot, info).withCachedListing();
                 long rowEstimate = references.size() > 1 && !spellings.isEmpty()
                         ? table.computeSize().rowCount()
                         : 0;

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AutoClose;
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 @Tag("slow")
 class SkippingDifferentialTest {
-    private static final int QUERY_COUNT = Integer.getInteger("varve.queryCount", 40);
+    private static final int QUERY_COUNT = Integer.getInteger("varve.queryCount", 60);
     private static final long SEED = Long.getLong("varve.seed", 1);
 
     private static final List<String> NUMBERS = List.of(
@@ -168,6 +169,8 @@ class SkippingDifferentialTest {
         TableSnapshot table = TableSnapshot.open(snapshot, "t");
         reference.createView("blocks", table.getSchema(), RowSource.ofBlocks(table.scanBlocks(List.of())), 0);
         reference.execute("CREATE TABLE t AS FROM blocks; PRAGMA disable_optimizer");
+        TableSnapshot keys = TableSnapshot.open(snapshot, "keys");
+        reference.createView("keys", keys.getSchema(), RowSource.ofBlocks(keys.scanBlocks(List.of())), 0);
 
         int skippingCount = 0;
         int comparedCount = 0;
@@ -200,7 +203,23 @@ class SkippingDifferentialTest {
     }
 
     private String generateQuery() {
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(12)) {
+            case 8, 9 ->
+                "FROM t WHERE %s ORDER BY %s %s, id LIMIT %s"
+                        .formatted(
+                                generatePredicate(1),
+                                choose(List.of("x", "id")),
+                                choose(List.of("ASC", "DESC")),
+                                1 + random.nextInt(100));
+            case 10 ->
+                "SELECT t.* FROM t %s JOIN (SELECT x AS key FROM keys WHERE %s) ON %s = key"
+                        .formatted(
+                                choose(List.of("INNER", "INNER", "LEFT", "RIGHT", "SEMI", "ANTI")),
+                                generatePredicate(1),
+                                random.nextInt(3) == 0 ? "(" + choose(operands) + ")" : "x");
+            case 11 ->
+                "FROM t WHERE %1$s %2$s (SELECT %1$s FROM keys WHERE %3$s)"
+                        .formatted(choose(List.of("x", "id")), choose(List.of("IN", "NOT IN")), generatePredicate(0));
             case 0 ->
                 "FROM t ORDER BY x %s, id LIMIT %s OFFSET %s"
                         .formatted(
@@ -272,6 +291,14 @@ class SkippingDifferentialTest {
         table.renameColumn("old", "x", WriteOptions.DEFAULT);
         for (int index = 0; index < values.size(); index++) {
             appendBlock(database, 1 + values.size() + index, formatValues(index, lastType, "x"));
+        }
+        String keys = IntStream.range(0, values.size())
+                .mapToObj(index -> "SELECT %s::BIGINT AS id, try((%s)::%s) AS x"
+                        .formatted(300 * index, values.get(index), lastType.toSql()))
+                .collect(Collectors.joining(" UNION ALL "));
+        try (VectorSchemaRoot rows =
+                reference.queryBatch(keys, new TableSchema(reference.describeQuery(keys)), values.size())) {
+            new Table(database, "keys").append(rows, WriteOptions.DEFAULT);
         }
         return database.getSnapshot();
     }
