@@ -180,7 +180,11 @@ class MarkTest extends TransactionTestBase {
 
     @Test
     void changesOfAnUpsertCanOmitAllButTheKeyOfItsDeletedRows() {
-        appendRows(database, listRows(0, LARGE_ROW_COUNT, 7));
+        appendRows(
+                database,
+                LongStream.range(0, LARGE_ROW_COUNT)
+                        .mapToObj(id -> new Row(id, id * id * id % 1_000_003))
+                        .toList());
         upsertIds(id -> id % 300_000 == 1, 8);
 
         List<ChangedRows> changes =
