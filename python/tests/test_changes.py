@@ -198,6 +198,25 @@ def test_delete_commits_at_once_beside_an_upsert(
     assert [row[0] for row in rows if row[1] == b"new"] == sorted([2, *upserted_ids])
 
 
+def test_scattered_upserts_merge_their_earlier_blocks(database: varve.Database) -> None:
+    table = database.get_table("t")
+    table.append(pa.table({"id": range(30_000), "value": 30_000 * [0], "padding": 30_000 * [bytes(1000)]}))
+    block_count = len(list(database.get_snapshot().list_blocks("t")))
+    expected = dict.fromkeys(range(30_000), 0)
+    for value in range(1, 12):
+        ids = [value % 2, 29_000 + value]
+        version = table.upsert({"id": ids, "value": 2 * [value], "padding": 2 * [b""]}, ["id"]).version
+
+        changes = table.read_changes(version - 1).to_arrow().select(["_change", "id", "value"]).to_pylist()
+        assert sorted(tuple(row.values()) for row in changes) == [
+            *(("delete", n, expected[n]) for n in ids),
+            *(("insert", n, value) for n in ids),
+        ]
+        assert len(list(database.get_snapshot().list_blocks("t"))) <= block_count + 3
+        expected.update(dict.fromkeys(ids, value))
+    assert [row[:2] for row in read_rows(database)] == list(expected.items())
+
+
 def test_order_column_keeps_the_newest_rows(database: varve.Database, monkeypatch: pytest.MonkeyPatch) -> None:
     table, other = database.get_table("t"), database.get_table("t")
     first = table.upsert({"id": [1, 2, 2, 3, 4], "value": [5, 5, 4, 5, 5]}, ["id"], order_column="VALUE")

@@ -72,6 +72,7 @@ class Rewrite(Change):
         self._bindings = bindings
         self._predicate = predicate
         self._is_released = False
+        self._is_first_plan = True
         self._handle: TransactionHandle | None = None
         self._reset_work(TableState(version=-1))
 
@@ -178,7 +179,9 @@ class Rewrite(Change):
             key_rows=serialize_chunks(keys, compute_max_row_count(tuple(keys.schema.names), state.metadata)),
             order_column=None if self._order_index is None else rows.schema.names[self._order_index],
             is_order_column_in_key=self._order_index in key_indexes,
+            may_merge_blocks=self._is_first_plan,
         )
+        self._is_first_plan = False
         return (await self._send_read(Request(plan_upsert=upsert))).upsert_plan
 
     async def _match_predicate(self, state: TableState) -> tuple[list[BlockRemoval], int]:
@@ -269,8 +272,9 @@ class Rewrite(Change):
         change = commit.changes[0]
         change.MergeFrom(self._staged)
         change.added_blocks.extend(self._list_pending_blocks())
-        change.removed_block_ids.extend(removal.block_id for removal in removals)
-        change.removed_vector_versions.extend(removal.vector_version for removal in removals)
+        removed = [block for removal in removals for block in (removal, *removal.merged_blocks)]
+        change.removed_block_ids.extend(block.block_id for block in removed)
+        change.removed_vector_versions.extend(block.vector_version for block in removed)
         # The declaration spares a reader of changes the comparison of the copies. It covers all removed blocks or none.
         declared = {removal.block_id: self._declared_rows.get(_identify_copy(removal), ()) for removal in removals}
         if all(declared.values()) and sum(map(len, declared.values())) <= _MAX_DECLARED_ROW_COUNT:

@@ -31,7 +31,7 @@ class SortKey(_message.Message):
     def __init__(self, columns: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class PlanUpsert(_message.Message):
-    __slots__ = ("version", "table", "table_metadata", "columns", "key_rows", "order_column", "is_order_column_in_key")
+    __slots__ = ("version", "table", "table_metadata", "columns", "key_rows", "order_column", "is_order_column_in_key", "may_merge_blocks")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     TABLE_METADATA_FIELD_NUMBER: _ClassVar[int]
@@ -39,6 +39,7 @@ class PlanUpsert(_message.Message):
     KEY_ROWS_FIELD_NUMBER: _ClassVar[int]
     ORDER_COLUMN_FIELD_NUMBER: _ClassVar[int]
     IS_ORDER_COLUMN_IN_KEY_FIELD_NUMBER: _ClassVar[int]
+    MAY_MERGE_BLOCKS_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     table_metadata: bytes
@@ -46,7 +47,8 @@ class PlanUpsert(_message.Message):
     key_rows: _containers.RepeatedScalarFieldContainer[bytes]
     order_column: str
     is_order_column_in_key: bool
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., key_rows: _Optional[_Iterable[bytes]] = ..., order_column: _Optional[str] = ..., is_order_column_in_key: bool = ...) -> None: ...
+    may_merge_blocks: bool
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., key_rows: _Optional[_Iterable[bytes]] = ..., order_column: _Optional[str] = ..., is_order_column_in_key: bool = ..., may_merge_blocks: bool = ...) -> None: ...
 
 class UpsertPlan(_message.Message):
     __slots__ = ("change", "removals", "replaced_row_count", "skipped_rows")
@@ -61,16 +63,18 @@ class UpsertPlan(_message.Message):
     def __init__(self, change: _Optional[_Union[_commit_pb2.TableChange, _Mapping]] = ..., removals: _Optional[_Iterable[_Union[BlockRemoval, _Mapping]]] = ..., replaced_row_count: _Optional[int] = ..., skipped_rows: _Optional[bytes] = ...) -> None: ...
 
 class BlockRemoval(_message.Message):
-    __slots__ = ("block_id", "vector_version", "deleted_rows", "uncompressed_size")
+    __slots__ = ("block_id", "vector_version", "deleted_rows", "uncompressed_size", "merged_blocks")
     BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     VECTOR_VERSION_FIELD_NUMBER: _ClassVar[int]
     DELETED_ROWS_FIELD_NUMBER: _ClassVar[int]
     UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
+    MERGED_BLOCKS_FIELD_NUMBER: _ClassVar[int]
     block_id: int
     vector_version: int
     deleted_rows: bytes
     uncompressed_size: int
-    def __init__(self, block_id: _Optional[int] = ..., vector_version: _Optional[int] = ..., deleted_rows: _Optional[bytes] = ..., uncompressed_size: _Optional[int] = ...) -> None: ...
+    merged_blocks: _containers.RepeatedCompositeFieldContainer[BlockRemoval]
+    def __init__(self, block_id: _Optional[int] = ..., vector_version: _Optional[int] = ..., deleted_rows: _Optional[bytes] = ..., uncompressed_size: _Optional[int] = ..., merged_blocks: _Optional[_Iterable[_Union[BlockRemoval, _Mapping]]] = ...) -> None: ...
 
 class CopyRows(_message.Message):
     __slots__ = ("version", "table", "removal")

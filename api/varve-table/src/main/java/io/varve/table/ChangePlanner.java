@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Streams;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
@@ -28,6 +31,8 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Computes the parts of an upsert or a delete for a client without this library, and the rows that versions changed, on a node. It only reads. Each method throws
@@ -99,7 +104,8 @@ public final class ChangePlanner {
         return plan.build();
     }
 
-    public static UpsertPlan planUpsert(Snapshot snapshot, PlanUpsert request) {
+    public static UpsertPlan planUpsert(Database database, PlanUpsert request) {
+        Snapshot snapshot = database.getSnapshot(request.getVersion());
         checkArgument(request.getKeyRowsCount() > 0, "key_rows is empty; expected at least one Arrow stream");
         List<UpsertKeys> collected = new ArrayList<>();
         WorkMeter.runComputation(() -> collected.add(collectKeys(request)));
@@ -119,7 +125,11 @@ public final class ChangePlanner {
                     request.getTableMetadata().equals(ByteString.copyFrom(base.getMetadata())),
                     "table_metadata is not that of version %s",
                     snapshot.getVersion());
-            outdatedRows.addAll(addReplacedRows(base, keys, plan));
+            outdatedRows.addAll(addReplacedRows(
+                    base,
+                    keys,
+                    () -> request.getMayMergeBlocks() && ScatteredBlocks.isUncontended(database, snapshot.getVersion()),
+                    plan));
         });
         OrderedRows ordered = keys.getOrderedRows();
         if (ordered != null) {
@@ -129,26 +139,43 @@ public final class ChangePlanner {
         return plan.build();
     }
 
-    /** Returns the copy of a block without its deleted and its marked rows. */
+    /** Returns the copy of a block, and of those that it is merged with, without their deleted and their marked rows. */
     public static EncodedRows copyRows(Snapshot snapshot, CopyRows request) {
         TableSnapshot base = TableSnapshot.open(snapshot, request.getTable());
         long blockId = request.getRemoval().getBlockId();
-        BlockInfo source = Streams.stream(snapshot.findBlocks(base.getName(), List.of(blockId)))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("The table has no block " + blockId));
-        WorkMeter.reserveBytes(2L * source.getStoredSize());
-        BitSet deletedRows =
-                BitSet.valueOf(request.getRemoval().getDeletedRows().asReadOnlyByteBuffer());
-        int rowCount = BlockStatistics.ofBlock(base.getName(), source).rowCount();
+        List<BlockRemoval> merged = request.getRemoval().getMergedBlocksList();
         checkArgument(
-                deletedRows.length() <= rowCount,
-                "deleted_rows has row %s; the block has %s rows",
-                deletedRows.length() - 1,
-                rowCount);
+                merged.size() <= ScatteredBlocks.MAX_BLOCK_COUNT,
+                "merged_blocks has %s blocks; the limit is %s",
+                merged.size(),
+                ScatteredBlocks.MAX_BLOCK_COUNT);
+        Map<Long, BitSet> deletedRows = Maps.transformValues(
+                Maps.uniqueIndex(Iterables.concat(List.of(request.getRemoval()), merged), BlockRemoval::getBlockId),
+                removal -> BitSet.valueOf(removal.getDeletedRows().asReadOnlyByteBuffer()));
+        List<BlockInfo> sources = ImmutableList.copyOf(base.findBlocks(deletedRows.keySet()));
+        checkArgument(
+                sources.size() == deletedRows.size(), "The table lacks one of the blocks %s", deletedRows.keySet());
+        long keptCount = 0;
+        for (BlockInfo source : sources) {
+            WorkMeter.reserveBytes(2L * source.getStoredSize());
+            BitSet rows = requireNonNull(deletedRows.get(source.getId()));
+            int rowCount = BlockStatistics.ofBlock(base.getName(), source).rowCount();
+            checkArgument(
+                    rows.length() <= rowCount,
+                    "deleted_rows has row %s; the block has %s rows",
+                    rows.length() - 1,
+                    rowCount);
+            keptCount += rowCount - rows.cardinality();
+        }
         EncodedRows.Builder copy = EncodedRows.newBuilder();
+        CompactionPlan.Group group = new CompactionPlan.Group(sources, /* addsAllColumns= */ false, List.of());
         try (RowCopier copier = new RowCopier(base, block -> copy.addBlocks(RowCodec.describeBlock(block)))) {
-            base.readBlocks(List.of(source))
-                    .forEach(block -> copier.copyRowsExcept(block, CompactionPlan.Group.ofBlock(source), deletedRows));
+            for (RowBlock block : base.readBlocks(sources)) {
+                copier.copyRowsExcept(
+                        block,
+                        group,
+                        requireNonNull(deletedRows.get(block.getInfo().getId())));
+            }
             copier.flushBlocks();
         }
         long copiedCount = copy.getBlocksList().stream()
@@ -156,13 +183,11 @@ public final class ChangePlanner {
                                 block.getMetadata().toByteArray())
                         .rowCount())
                 .sum();
-        verify(
-                copiedCount + deletedRows.cardinality() == rowCount,
-                "The copy of block %s has %s rows",
-                blockId,
-                copiedCount);
-        if (deletedRows.cardinality() <= Limits.MAX_DECLARED_ROWS_PER_COMMIT) {
-            BitSet storedRows = RowIndexes.toStored(deletedRows, source.getMarkedRows());
+        verify(copiedCount == keptCount, "The copy of block %s has %s rows", blockId, copiedCount);
+        BitSet rows = requireNonNull(deletedRows.get(blockId));
+        if (merged.isEmpty() && rows.cardinality() <= Limits.MAX_DECLARED_ROWS_PER_COMMIT) {
+            BlockInfo source = sources.get(0);
+            BitSet storedRows = RowIndexes.toStored(rows, source.getMarkedRows());
             storedRows.stream().forEach(copy::addDeletedRows);
             new RowMoves()
                     .describeMove(new RewriteProgress.Removal(source, storedRows), source, new CopyPositions(), 0, 0)
@@ -213,30 +238,35 @@ public final class ChangePlanner {
 
     /** Returns the upsert's outdated rows. */
     private static Set<OrderedRows.NewRow> addReplacedRows(
-            TableSnapshot base, UpsertKeys keys, UpsertPlan.Builder plan) {
-        List<BlockInfo> candidates = Streams.stream(base.listBlocks(List.of()))
-                .filter(block -> keys.mayOverlap(BlockStatistics.ofBlock(base.getName(), block)))
-                .toList();
+            TableSnapshot base, UpsertKeys keys, BooleanSupplier mayMerge, UpsertPlan.Builder plan) {
+        ScatteredBlocks scattered = new ScatteredBlocks(base);
+        List<BlockInfo> candidates = new ArrayList<>();
+        for (BlockInfo block : base.listBlocks(List.of())) {
+            BlockStatistics statistics = BlockStatistics.ofBlock(base.getName(), block);
+            scattered.addBlock(block, statistics);
+            if (keys.mayOverlap(statistics)) {
+                candidates.add(block);
+            }
+        }
         RewriteProgress progress = new RewriteProgress(base.getMetadata(), keys);
         progress.beginAttempt(candidates);
         KeyLookup.Result lookup = requireNonNull(progress.lookup).findRows(base, candidates);
         progress.planMarks(base.getName(), lookup.replacedRows(), new MarkBudget());
         progress.checkOmittedColumns(base);
+        List<BlockInfo> selected = scattered.selectBlocks();
+        List<BlockInfo> merged = !selected.isEmpty() && mayMerge.getAsBoolean() ? selected : List.of();
+        Set<Long> mergedIds = merged.stream().map(BlockInfo::getId).collect(Collectors.toSet());
         for (BlockInfo block : candidates) {
             BitSet rows = progress.getReplacedRows(block.getId());
             plan.setReplacedRowCount(plan.getReplacedRowCount() + rows.cardinality());
+            if (mergedIds.contains(block.getId())) {
+                continue;
+            }
             if (progress.needsRewrite(block.getId())) {
                 boolean keepsRows = rows.cardinality()
                         < BlockStatistics.ofBlock(base.getName(), block).rowCount();
-                plan.addRemovals(BlockRemoval.newBuilder()
-                        .setBlockId(block.getId())
-                        .setVectorVersion(block.getMarkVersion())
-                        .setUncompressedSize(block.getUncompressedSize())
-                        .setDeletedRows(
-                                keepsRows
-                                        ? ByteString.copyFrom(RowIndexes.toVisible(rows, block.getMarkedRows())
-                                                .toByteArray())
-                                        : ByteString.EMPTY));
+                BlockRemoval.Builder removal = describeRemoval(block, progress);
+                plan.addRemovals(keepsRows ? removal : removal.clearDeletedRows());
             } else if (!rows.isEmpty()) {
                 plan.getChangeBuilder()
                         .addMarksBuilder()
@@ -244,6 +274,22 @@ public final class ChangePlanner {
                         .addAllRows(rows.stream().boxed().toList());
             }
         }
+        if (!merged.isEmpty()) {
+            BlockRemoval.Builder first = describeRemoval(merged.get(0), progress);
+            merged.stream().skip(1).forEach(block -> first.addMergedBlocks(describeRemoval(block, progress)));
+            plan.addRemovals(first);
+        }
         return lookup.outdatedRows();
+    }
+
+    private static BlockRemoval.Builder describeRemoval(BlockInfo block, RewriteProgress progress) {
+        byte[] bitmap = RowIndexes.toVisible(progress.getReplacedRows(block.getId()), block.getMarkedRows())
+                .toByteArray();
+        return BlockRemoval.newBuilder()
+                .setBlockId(block.getId())
+                .setVectorVersion(block.getMarkVersion())
+                .setUncompressedSize(block.getUncompressedSize())
+                // No byte would stand for all rows.
+                .setDeletedRows(ByteString.copyFrom(Bytes.ensureCapacity(bitmap, 1, 0)));
     }
 }

@@ -9,8 +9,8 @@ import java.util.List;
  * @param hasMore whether another step can merge further blocks
  */
 public record CompactionStep(int removedBlockCount, int addedBlockCount, boolean hasMore) {
-    private static final int MAX_BLOCK_COUNT = 2000;
-    private static final long MAX_UNCOMPRESSED_BYTES = 32 << 20;
+    static final int MAX_BLOCK_COUNT = 2000;
+    static final long MAX_UNCOMPRESSED_BYTES = 32 << 20;
 
     /** Rewrites the first blocks that a compaction of {@code table} selects. It throws what {@link Table#compactBlocks} does. */
     public static CompactionStep runStep(Database database, String table, WriteOptions options) {

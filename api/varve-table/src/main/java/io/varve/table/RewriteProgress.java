@@ -172,7 +172,8 @@ final class RewriteProgress {
     }
 
     void declareDeletedRows(String table, CommitBuilder commit) {
-        removals.forEach((blockId, removal) -> commit.declareDeletedRows(table, blockId, removal.deletedRows()));
+        Maps.filterValues(removals, removal -> !removal.deletedRows().isEmpty())
+                .forEach((blockId, removal) -> commit.declareDeletedRows(table, blockId, removal.deletedRows()));
     }
 
     BlockInfo getCandidate(long blockId) {

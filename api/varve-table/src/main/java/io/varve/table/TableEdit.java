@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,12 +206,18 @@ final class TableEdit {
 
     /** Returns the blocks of {@code table} whose bounds allow a row that a filter or a key selects. */
     List<BlockInfo> listCandidates(TableSnapshot table) {
+        return listCandidates(table, (block, statistics) -> {});
+    }
+
+    /** {@code observer} gets all blocks of {@code table}. */
+    List<BlockInfo> listCandidates(TableSnapshot table, BiConsumer<BlockInfo, BlockStatistics> observer) {
         List<RowBounds> selected = filters.stream()
                 .map(filter -> RowBounds.ofRanges(table, filter.ranges()))
                 .toList();
         return Streams.stream(table.listBlocks(List.of()))
                 .filter(block -> {
                     BlockStatistics statistics = BlockStatistics.ofBlock(name, block);
+                    observer.accept(block, statistics);
                     return selected.stream().anyMatch(bounds -> bounds.mayOverlap(statistics))
                             || (keys != null && keys.mayOverlap(statistics));
                 })

@@ -3,6 +3,7 @@ package io.varve.table;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.varve.client.BlockInfo;
@@ -18,6 +19,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that a transaction marks and the blocks that it removes, and copies the rows of those that it keeps.
@@ -67,6 +70,7 @@ final class TableRewriter {
     private final PendingBlocks blocks;
     private final Map<TableEdit, RowSelector> selectors = new HashMap<>();
     private final Map<TableEdit, CompactionPlan> plans = new HashMap<>();
+    private final Map<TableEdit, Set<Long>> scatteredIds = new HashMap<>();
     private final Map<TableEdit, RewriteProgress> progressByEdit = new HashMap<>();
 
     /** In the order of their copies. */
@@ -75,6 +79,7 @@ final class TableRewriter {
     private int maxMergedBlockCount = Table.MAX_MERGED_BLOCKS;
     private long maxMergedBytes = Long.MAX_VALUE;
     private BlockWindow mergeWindow = BlockWindow.ofWholeTable();
+    private @Nullable Set<Long> markedBlockIds;
     private boolean hasRemainingBlocks;
     private boolean hasReadBlocks;
     private int attemptCount;
@@ -93,6 +98,11 @@ final class TableRewriter {
 
     void setMergeWindow(BlockWindow window) {
         mergeWindow = window;
+    }
+
+    /** Makes a removal of marked rows rewrite those of {@code blockIds} that the table still has, and no others. */
+    void restrictMarkedBlocks(Set<Long> blockIds) {
+        markedBlockIds = blockIds;
     }
 
     /** Returns whether a compaction left blocks that another one may merge. */
@@ -215,7 +225,8 @@ final class TableRewriter {
                 mergedTableCount += merged.isEmpty() ? 0 : 1;
                 candidates.put(edit, merged);
             } else if (base != null && edit.selectsRows()) {
-                List<BlockInfo> listed = edit.listCandidates(base);
+                List<BlockInfo> listed =
+                        edit.getFilters().isEmpty() ? listUpsertCandidates(edit, base) : edit.listCandidates(base);
                 if (keepsNewRows) {
                     selectors
                             .computeIfAbsent(edit, key -> new RowSelector(database, edit))
@@ -225,6 +236,26 @@ final class TableRewriter {
             }
         }
         return candidates;
+    }
+
+    /** The result also has the {@link ScatteredBlocks} that the first attempt selected, whose copy a later one may keep. */
+    private List<BlockInfo> listUpsertCandidates(TableEdit edit, TableSnapshot base) {
+        ScatteredBlocks scattered = new ScatteredBlocks(base);
+        Set<Long> earlierIds = scatteredIds.getOrDefault(edit, Set.of());
+        Map<Long, BlockInfo> listed = new TreeMap<>();
+        edit.listCandidates(base, (block, statistics) -> {
+                    if (attemptCount == 1) {
+                        scattered.addBlock(block, statistics);
+                    } else if (earlierIds.contains(block.getId())) {
+                        listed.put(block.getId(), block);
+                    }
+                })
+                .forEach(block -> listed.put(block.getId(), block));
+        for (BlockInfo block : scattered.selectBlocks()) {
+            scatteredIds.computeIfAbsent(edit, key -> new HashSet<>()).add(block.getId());
+            listed.put(block.getId(), block);
+        }
+        return List.copyOf(listed.values());
     }
 
     /**
@@ -245,7 +276,11 @@ final class TableRewriter {
         CompactionPlan plan = switch (requireNonNull(edit.getCompaction())) {
             case SMALL_BLOCKS -> CompactionPlan.planMerges(base, mergeWindow, maxCount, maxMergedBytes);
             case DROPPED_COLUMNS -> CompactionPlan.ofBlocks(DroppedColumns.selectBlocks(base, maxCount));
-            case MARKED_ROWS -> CompactionPlan.ofBlocks(MarkedRows.selectBlocks(base, maxCount));
+            case MARKED_ROWS ->
+                CompactionPlan.ofBlocks(
+                        markedBlockIds == null
+                                ? MarkedRows.selectBlocks(base, maxCount)
+                                : ImmutableList.copyOf(base.findBlocks(markedBlockIds)));
             case SORT ->
                 CompactionPlan.planSort(
                         base, edit.getOrderColumns(), /* separatesSmallBlocks= */ plans.containsKey(edit));
@@ -349,13 +384,21 @@ final class TableRewriter {
         RewriteProgress progress = getProgress(edit);
         RowSelector selector = selectors.get(edit);
         boolean readsAllBlocks = edit.isCompacted() || !edit.getFilters().isEmpty();
+        boolean mergesBlocks = attemptCount == 1
+                && scatteredIds.containsKey(edit)
+                && ScatteredBlocks.isUncontended(
+                        database, requireNonNull(edit.getBase()).getVersion());
+        Set<Long> mergedIds = mergesBlocks ? requireNonNull(scatteredIds.get(edit)) : Set.of();
+        List<BlockInfo> merged = new ArrayList<>();
         List<BlockInfo> needed = new ArrayList<>();
         for (BlockInfo block : progress.getCandidates()) {
             if (progress.isSeen(block.getId())) {
                 continue;
             }
             BitSet replacedRows = progress.getReplacedRows(block.getId());
-            if (selector != null
+            if (mergedIds.contains(block.getId())) {
+                merged.add(block);
+            } else if (selector != null
                     ? !selector.maySelectRows(block.getId())
                     : !readsAllBlocks && !progress.needsRewrite(block.getId())) {
                 progress.keepBlock(block);
@@ -368,7 +411,11 @@ final class TableRewriter {
             }
         }
         CompactionPlan plan = plans.get(edit);
-        List<Group> groups = plan == null ? CompactionPlan.ofBlocks(needed).groups() : plan.retainBlocks(needed);
+        List<Group> groups =
+                new ArrayList<>(plan == null ? CompactionPlan.ofBlocks(needed).groups() : plan.retainBlocks(needed));
+        if (!merged.isEmpty()) {
+            groups.add(new Group(merged, /* addsAllColumns= */ false, List.of()));
+        }
         return splitBeforeSmallBlocks(groups).stream()
                 .map(sources -> new Segment(edit, sources))
                 .toList();
@@ -431,7 +478,10 @@ final class TableRewriter {
         RowSelector selector = selectors.get(edit);
         BlockInfo info = block.getInfo();
         BitSet filtered = selector == null ? edit.matchFilters(block) : selector.selectRows(block);
-        if (filtered.isEmpty() && !edit.isCompacted() && !progress.needsRewrite(info.getId())) {
+        if (filtered.isEmpty()
+                && !edit.isCompacted()
+                && group.blocks().size() == 1
+                && !progress.needsRewrite(info.getId())) {
             progress.keepBlock(info);
             return;
         }

@@ -12,6 +12,7 @@ import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
+import io.varve.client.VersionExpiredException;
 import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.ShedException;
@@ -23,9 +24,11 @@ import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.PolicySettings;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.UsageDescriptor;
 import io.varve.server.CompactionQueue.Continuation;
 import io.varve.table.CompactionCursor;
 import io.varve.table.CompactionStep;
+import io.varve.table.ExpiredMarks;
 import io.varve.table.TableException;
 import io.varve.table.TableValidator;
 import io.varve.table.WriteOptions;
@@ -40,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +51,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts the typed tables of the databases that a node leads and whose policy asks for it. It is an ordinary client, so a run
+ * Compacts the typed tables of the databases that a node leads and whose policy asks for it, and applies the marks that a retention has expired. It is an ordinary client, so a run
  * that overlaps with another node's, after a change of leader, is only a conflict. Its CPU time and memory count as the
  * database's own.
  */
@@ -60,6 +64,8 @@ final class AutoCompactor implements AutoCloseable {
 
     /** A shard's databases with automatic compaction, as of a log position. */
     private record ShardListing(long logPosition, List<DatabaseDescriptor> databases) {}
+
+    private record TableCursors(CompactionCursor compaction, ExpiredMarks marks) {}
 
     /** What a refusal by the byte quota depends on. */
     private record QuotaState(long storedBytes, PolicySettings policy) {}
@@ -75,11 +81,12 @@ final class AutoCompactor implements AutoCloseable {
                     .build());
     private final Map<Integer, ShardListing> listings = new HashMap<>();
     private volatile Map<String, QuotaState> listedStates = Map.of();
+    private volatile Map<String, UsageDescriptor> listedUsages = Map.of();
     /** The databases whose last step the byte quota refused, with their state before it. They wait until that changes. */
     private final Map<String, QuotaState> refusedStates = new ConcurrentHashMap<>();
 
     /** By database and table. A database runs one step at a time. */
-    private final Map<String, Map<String, CompactionCursor>> cursors = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, TableCursors>> cursors = new ConcurrentHashMap<>();
 
     private @Nullable VarveClient client;
 
@@ -107,12 +114,24 @@ final class AutoCompactor implements AutoCloseable {
                                 database.getUsage().getPolicy())));
         listedStates = states;
         cursors.keySet().retainAll(states.keySet());
+        Map<String, UsageDescriptor> usages =
+                databases.stream().collect(Collectors.toMap(DatabaseDescriptor::getName, DatabaseDescriptor::getUsage));
+        Map<String, UsageDescriptor> previousUsages = listedUsages;
+        listedUsages = usages;
+        usages.forEach((name, usage) -> {
+            UsageDescriptor previous = previousUsages.getOrDefault(name, UsageDescriptor.getDefaultInstance());
+            if (usage.getMarkHorizon() > previous.getMarkHorizon()) {
+                queue.requestPass(name);
+            }
+        });
         refusedStates.entrySet().removeIf(refusal -> !refusal.getValue().equals(states.get(refusal.getKey())));
         queue.updateDatabases(databases.stream()
                 .filter(database -> !refusedStates.containsKey(database.getName()))
                 .collect(Collectors.toMap(
                         DatabaseDescriptor::getName,
-                        database -> database.getUsage().getNextBlockId())));
+                        database -> database.getUsage().getPolicy().getAutoCompaction()
+                                ? database.getUsage().getNextBlockId()
+                                : 1)));
     }
 
     private void updateListing(int index, Shard shard) {
@@ -158,8 +177,7 @@ final class AutoCompactor implements AutoCloseable {
         QuotaState state = listedStates.get(pass.database);
         try {
             Database database = getClient().getDatabase(pass.database);
-            Map<String, CompactionCursor> tableCursors =
-                    cursors.computeIfAbsent(pass.database, name -> new HashMap<>());
+            Map<String, TableCursors> tableCursors = cursors.computeIfAbsent(pass.database, name -> new HashMap<>());
             if (pass.remainingTables == null) {
                 pass.remainingTables = database.getSnapshot().listTables().stream()
                         .filter(table -> TableValidator.isTypedTable(ByteString.copyFrom(table.getMetadata())))
@@ -169,15 +187,21 @@ final class AutoCompactor implements AutoCloseable {
             }
             String table = pass.remainingTables.poll();
             if (table != null) {
-                CompactionStep step = compactTable(
-                        database, table, tableCursors.computeIfAbsent(table, name -> new CompactionCursor()));
+                CompactionStep step = maintainTable(
+                        database,
+                        table,
+                        tableCursors.computeIfAbsent(
+                                table, name -> new TableCursors(new CompactionCursor(), new ExpiredMarks())));
                 pass.recordStep(step);
                 if (step.hasMore()) {
                     pass.remainingTables.add(table);
                 }
             }
             return pass.remainingTables.isEmpty() ? Continuation.FINISHED : Continuation.NEXT_STEP;
-        } catch (UnavailableException | UncertainOutcomeException | VersionConflictException e) {
+        } catch (UnavailableException
+                | UncertainOutcomeException
+                | VersionConflictException
+                | VersionExpiredException e) {
             // A compaction changes no row, so the next pass is right whether or not this one committed.
             return Continuation.RESTART;
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -194,12 +218,28 @@ final class AutoCompactor implements AutoCloseable {
         }
     }
 
+    private CompactionStep maintainTable(Database database, String table, TableCursors cursor) {
+        UsageDescriptor usage = listedUsages.getOrDefault(database.getName(), UsageDescriptor.getDefaultInstance());
+        CompactionStep none = new CompactionStep(0, 0, false);
+        CompactionStep merge = usage.getPolicy().getAutoCompaction()
+                ? compactTable(database, table, () -> cursor.compaction().runStep(database, table, OPTIONS))
+                : none;
+        CompactionStep marks = usage.getMarkHorizon() > 0
+                ? compactTable(
+                        database, table, () -> cursor.marks().runStep(database, table, usage.getMarkHorizon(), OPTIONS))
+                : none;
+        return new CompactionStep(
+                merge.removedBlockCount() + marks.removedBlockCount(),
+                merge.addedBlockCount() + marks.addedBlockCount(),
+                merge.hasMore() || marks.hasMore());
+    }
+
     /** A table that is invalid, dropped or too costly does not stop the database's other tables. */
-    private CompactionStep compactTable(Database database, String table, CompactionCursor cursor) {
+    private CompactionStep compactTable(Database database, String table, Supplier<CompactionStep> step) {
         try {
             return flowControl
                     .newTask(database.getName(), QueuedWork.Lane.BULK, STEP_TIMEOUT_NANOS)
-                    .runBlocking(() -> cursor.runStep(database, table, OPTIONS));
+                    .runBlocking(step);
         } catch (TableException | ShedException | NotFoundException e) {
             if (!executor.isShutdown() && !(e instanceof NotFoundException)) {
                 LOGGER.warn(

@@ -66,6 +66,15 @@ final class CompactionQueue {
     @GuardedBy("this")
     private Set<String> listedDatabases = Set.of();
 
+    /** Those that get a pass however few new blocks they have. */
+    @GuardedBy("this")
+    private final Set<String> requestedDatabases = new HashSet<>();
+
+    /** Starts a pass of {@code database} with the first listing after its current one. */
+    synchronized void requestPass(String database) {
+        requestedDatabases.add(database);
+    }
+
     /** {@code nextBlockIds} has all databases that this node must compact. */
     synchronized void updateDatabases(Map<String, Long> nextBlockIds) {
         listedDatabases = nextBlockIds.keySet();
@@ -77,7 +86,8 @@ final class CompactionQueue {
             if (waiting != null && waiting.remainingTables != null) {
                 waiting.backlogBlockCount += entry.getValue() - waiting.listedBlockId;
                 waiting.listedBlockId = entry.getValue();
-            } else if (newBlockCount >= MIN_NEW_BLOCK_COUNT && !runningDatabases.contains(database)) {
+            } else if (!runningDatabases.contains(database)
+                    && (requestedDatabases.remove(database) || newBlockCount >= MIN_NEW_BLOCK_COUNT)) {
                 waitingPasses.put(database, new Pass(database, entry.getValue(), newBlockCount));
             }
         }
@@ -103,6 +113,8 @@ final class CompactionQueue {
             notifyAll();
         } else if (continuation == Continuation.FINISHED) {
             firstNewBlockIds.put(pass.database, pass.nextBlockId);
+        } else if (continuation == Continuation.RESTART) {
+            requestedDatabases.add(pass.database);
         }
     }
 }

@@ -19,7 +19,6 @@ import io.varve.protocol.v1.CopyRows;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.KeyFilter;
 import io.varve.protocol.v1.PlanScan;
-import io.varve.protocol.v1.PlanUpsert;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.server.routing.ErrorResponses;
@@ -78,8 +77,7 @@ final class TablePlanning {
         Response.Builder response = Response.newBuilder();
         try {
             if (request.hasPlanUpsert()) {
-                PlanUpsert upsert = request.getPlanUpsert();
-                response.setUpsertPlan(ChangePlanner.planUpsert(database.getSnapshot(upsert.getVersion()), upsert));
+                response.setUpsertPlan(ChangePlanner.planUpsert(database, request.getPlanUpsert()));
             } else if (request.hasCopyRows()) {
                 CopyRows copy = request.getCopyRows();
                 response.setEncodedRows(ChangePlanner.copyRows(database.getSnapshot(copy.getVersion()), copy));

@@ -20,6 +20,7 @@ import io.varve.table.TableSchema;
 import io.varve.table.WriteOptions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.apache.arrow.memory.BufferAllocator;
@@ -108,6 +109,33 @@ class AutoCompactorTest {
             while (tenant.getSnapshot().listBlocks("t0").toList().size() > 1) {
                 Thread.sleep(10);
             }
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    @Timeout(120)
+    void retentionAppliesOnlyTheMarksThatItHasExpired() throws InterruptedException {
+        try (EmbeddedVarve varve = EmbeddedVarve.open(
+                new MemoryObjectStore(), NodeOptions.builder().shardCount(1).build())) {
+            Database tenant = createTables(varve.getClient(), "tenant", 1, 3);
+            List<BlockInfo> blocks = tenant.getSnapshot().listBlocks("t0").toList();
+            BitSet firstRow = BitSet.valueOf(new long[] {1});
+            long horizon = tenant.newCommit()
+                    .markRows("t0", blocks.get(0).getId(), firstRow)
+                    .commit()
+                    .version();
+            tenant.newCommit().markRows("t0", blocks.get(1).getId(), firstRow).commit();
+            varve.getClient().getPolicies().setPolicy("tenant", Policy.EMPTY.withRetention(Duration.ofDays(1)));
+
+            tenant.expireVersions(ExpiryRule.beforeVersion(horizon));
+
+            while (tenant.getSnapshot().getVersion() == horizon + 1) {
+                Thread.sleep(10);
+            }
+            assertThat(tenant.getSnapshot().listBlocks("t0").toList())
+                    .extracting(BlockInfo::getId)
+                    .containsExactly(blocks.get(1).getId(), blocks.get(2).getId());
         }
     }
 

@@ -3,11 +3,18 @@ package io.varve.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import io.varve.client.Database;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -56,6 +63,37 @@ class BlockClusteringTest extends TransactionTestBase {
         }
         assertThat(findMaxBlockCount("id", ROW_COUNT + 400)).isLessThanOrEqualTo(3);
         assertThat(openTable().computeSize().blockCount()).isLessThanOrEqualTo(24 + 10);
+    }
+
+    @Test
+    void scatteredUpsertsMergeTheirEarlierBlocks() {
+        appendPaddedRows(listRows(0, ROW_COUNT, 0));
+        Map<Long, Row> expected = new TreeMap<>(Maps.uniqueIndex(readRows(), Row::id));
+        Random random = new Random(1);
+        for (int round = 1; round <= 20; round++) {
+            long value = round;
+            List<Row> rows = LongStream.of(random.nextInt(3), 1000 + round, ROW_COUNT - 1 - random.nextInt(30))
+                    .mapToObj(id -> new Row(id, value))
+                    .toList();
+            List<Row> replaced =
+                    rows.stream().map(row -> expected.put(row.id(), row)).toList();
+            if (round % 7 == 0) {
+                // A merge that loses keeps its copy, or is dropped.
+                Row other = new Row(1000 + round - 2, 100);
+                expected.put(other.id(), other);
+                beforeCommits.add(() -> upsertPaddedRows(database, List.of(other)));
+            }
+
+            long version = upsertPaddedRows(observedDatabase, rows).version();
+
+            Multimap<ChangedRows.Kind, Row> changes = ArrayListMultimap.create();
+            TableChanges.open(database, "t", version - 1)
+                    .forEach(changed -> changes.putAll(changed.kind(), readBlock(changed.rows())));
+            assertThat(changes.get(ChangedRows.Kind.DELETE)).containsExactlyInAnyOrderElementsOf(replaced);
+            assertThat(changes.get(ChangedRows.Kind.INSERT)).isEqualTo(rows);
+            assertThat(findMaxBlockCount("id", ROW_COUNT)).isLessThanOrEqualTo(5);
+        }
+        assertThat(readRows()).containsExactlyInAnyOrderElementsOf(expected.values());
     }
 
     @Test
@@ -136,6 +174,17 @@ class BlockClusteringTest extends TransactionTestBase {
     }
 
     private void appendPaddedRows(List<Row> rows) {
+        writePaddedRows(rows, vectors -> getTable().append(vectors, WriteOptions.DEFAULT));
+    }
+
+    private static RewriteResult upsertPaddedRows(Database target, List<Row> rows) {
+        try (TableTransaction transaction = TableTransaction.begin(target, null)) {
+            writePaddedRows(rows, transaction.newUpsert("t", PADDED_SCHEMA, KEY)::writeRows);
+            return transaction.commit(WriteOptions.DEFAULT);
+        }
+    }
+
+    private static void writePaddedRows(List<Row> rows, Consumer<VectorSchemaRoot> writer) {
         try (BufferAllocator allocator = new RootAllocator();
                 VectorSchemaRoot vectors = VectorSchemaRoot.create(PADDED_SCHEMA.toArrowSchema(), allocator)) {
             for (int index = 0; index < rows.size(); index++) {
@@ -146,7 +195,7 @@ class BlockClusteringTest extends TransactionTestBase {
                 ((VarBinaryVector) vectors.getVector(2)).setSafe(index, new byte[PADDING_BYTES]);
             }
             vectors.setRowCount(rows.size());
-            getTable().append(vectors, WriteOptions.DEFAULT);
+            writer.accept(vectors);
         }
     }
 }

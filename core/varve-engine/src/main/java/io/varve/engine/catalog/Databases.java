@@ -118,7 +118,7 @@ public final class Databases {
             }
             if (!database.getDropped()
                     && (!list.getOnlyAutoCompacted()
-                            || Policies.resolvePolicy(view, name).getAutoCompaction())) {
+                            || Policies.needsCompactor(Policies.resolvePolicy(view, name), database))) {
                 scan.addEntry(describeDatabase(view, name, database, list.getWithUsage()), page::addDatabases);
             }
         }

@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.PolicyEntry;
 import io.varve.engine.format.PolicySummary;
 import io.varve.engine.index.Family;
@@ -101,6 +102,24 @@ public final class Policies {
             }
         }
         return overridePolicy(policy, POLICIES.get(view, encodeKey(false, name)));
+    }
+
+    /** Returns the oldest retained version if the leader must apply the marks that it has, and otherwise zero. */
+    static long findMarkHorizon(PolicyEntry policy, DatabaseEntry database) {
+        boolean hasRetention = policy.hasRetentionMs() && policy.getRetentionMs() != Long.MAX_VALUE;
+        boolean forbidsRewrites = policy.hasAutoCompaction() && !policy.getAutoCompaction();
+        long horizon = Retention.getHorizon(database);
+        return hasRetention
+                        && !forbidsRewrites
+                        && database.getHasDeletionVectors()
+                        && horizon > database.getFirstVersion()
+                ? horizon
+                : 0;
+    }
+
+    /** Returns whether the leader rewrites blocks of the database by itself. */
+    static boolean needsCompactor(PolicyEntry policy, DatabaseEntry database) {
+        return policy.getAutoCompaction() || findMarkHorizon(policy, database) != 0;
     }
 
     static PolicySettings toMessage(PolicyEntry policy) {

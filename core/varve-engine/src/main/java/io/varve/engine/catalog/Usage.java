@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.PendingImport;
+import io.varve.engine.format.PolicyEntry;
 import io.varve.engine.format.UsageEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -96,11 +97,13 @@ public final class Usage {
 
     static UsageDescriptor describeUsage(IndexView view, String name, DatabaseEntry database) {
         UsageEntry usage = getUsage(database);
+        PolicyEntry policy = Policies.resolvePolicy(view, name);
         UsageDescriptor.Builder descriptor = UsageDescriptor.newBuilder()
+                .setMarkHorizon(Policies.findMarkHorizon(policy, database))
                 .setCommitCount(database.getVersion() - database.getFirstVersion() - usage.getInheritedCommitCount())
                 .setReadCount(usage.getReadCount())
                 .setNextBlockId(PreparedCommits.getFirstUncommittedId(database))
-                .setPolicy(Policies.toMessage(Policies.resolvePolicy(view, name)));
+                .setPolicy(Policies.toMessage(policy));
         if (isComplete(usage)) {
             descriptor.setStoredBytes(usage.getStoredBytes());
         }

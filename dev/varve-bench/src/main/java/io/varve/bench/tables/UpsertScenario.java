@@ -3,6 +3,7 @@ package io.varve.bench.tables;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Iterables;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.OperationLog;
 import io.varve.bench.report.Report;
@@ -14,6 +15,7 @@ import io.varve.simulator.Counters;
 import io.varve.simulator.Operation;
 import io.varve.simulator.SimulatorControl;
 import io.varve.table.Column;
+import io.varve.table.ColumnRange;
 import io.varve.table.RowBlock;
 import io.varve.table.Table;
 import io.varve.table.TableAppender;
@@ -43,6 +45,7 @@ public final class UpsertScenario implements Scenario {
     public static final int KEY_COUNT = 1000;
 
     private static final String TABLE = "rows";
+    private static final int DAY_COUNT = 90;
     private static final int UPSERTER_COUNT = 9;
     private static final int BATCH_ROW_COUNT = 50_000;
     private static final int APPENDED_ROW_COUNT = 100;
@@ -91,6 +94,7 @@ public final class UpsertScenario implements Scenario {
         TableSnapshot.Size size =
                 TableSnapshot.open(database.getSnapshot(), TABLE).computeSize();
         report.put("table_block_count", size.blockCount()).put("table_stored_bytes", size.storedBytes());
+        double loadedOverlap = countOverlappingBlocks(database);
         long loadedBytes = countWrittenBytes(store);
         progress.println("Upserting alone");
         List<Double> durations = new ArrayList<>();
@@ -99,6 +103,8 @@ public final class UpsertScenario implements Scenario {
         }
         long aloneBytes = countWrittenBytes(store);
         report.put("alone", describeUpserts(durations, aloneBytes - loadedBytes).put("first_ms", durations.get(0)));
+        report.put("loaded_overlap_block_count", loadedOverlap)
+                .put("overlap_block_count", countOverlappingBlocks(database));
         if (!contention.isZero()) {
             progress.println("Upserting beside other writers");
             report.put("contended", runContention(database, store, aloneBytes));
@@ -153,6 +159,17 @@ public final class UpsertScenario implements Scenario {
                 .put("p99_ms", sorted.get(sorted.size() * 99 / 100))
                 .put("max_ms", sorted.get(sorted.size() - 1))
                 .put("written_bytes_per_upsert", writtenBytes / sorted.size());
+    }
+
+    /** Returns the mean number of blocks that a query of one day reads, if the rows' numbers stand for {@link #DAY_COUNT} days. */
+    private double countOverlappingBlocks(Database database) {
+        TableSnapshot table = TableSnapshot.open(database.getSnapshot(), TABLE).withCachedListing();
+        return LongStream.range(0, DAY_COUNT)
+                .mapToObj(day -> new ColumnRange(
+                        DataSet.NUMBER.name(), day * rowCount / DAY_COUNT, (day + 1) * rowCount / DAY_COUNT - 1))
+                .mapToInt(range -> Iterables.size(table.scanBlocks(List.of(range), List.of())))
+                .average()
+                .orElseThrow();
     }
 
     private static long countWrittenBytes(SimulatorControl store) {
