@@ -1,6 +1,5 @@
 package io.varve.table;
 
-import com.google.common.collect.Iterables;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import java.util.HashSet;
@@ -39,8 +38,9 @@ public final class ExpiredMarks {
                 .filter(block -> block.getMarkedRowCount() > 0)
                 .map(BlockInfo::getId)
                 .collect(Collectors.toSet());
-        long followingId =
-                listed.size() == WINDOW_BLOCK_COUNT ? Iterables.getLast(listed).getId() + 1 : 0;
+        long followingId = listed.size() == WINDOW_BLOCK_COUNT
+                ? listed.get(listed.size() - 1).getId() + 1
+                : 0;
         Set<Long> selectedIds = new HashSet<>();
         long byteCount = 0;
         for (BlockInfo block : database.getSnapshot().findBlocks(table, markedIds)) {
