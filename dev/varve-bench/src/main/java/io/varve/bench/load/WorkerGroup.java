@@ -17,8 +17,7 @@ import java.util.function.Function;
 
 /** The processes that offer one load together. Each runs {@link Worker}. */
 public final class WorkerGroup implements AutoCloseable {
-    /** A third of a worker's heap holds requests in flight, which covers a stall of a third of this time. */
-    private static final int HEAP_SECONDS = 12;
+    public static final int DEFAULT_STALL_SECONDS = 4;
 
     private final List<JavaProcess> processes = new ArrayList<>();
     private final List<Path> logFiles = new ArrayList<>();
@@ -107,7 +106,8 @@ public final class WorkerGroup implements AutoCloseable {
         return line;
     }
 
-    public static long computeHeapMib(LoadSpec spec) {
+    /** Returns the heap whose third holds the requests of a stall of {@code stallSeconds}. */
+    public static long computeHeapMib(LoadSpec spec, int stallSeconds) {
         Traffic traffic = spec.traffic();
         double requestBytes = traffic.blockSizes().getMeanBytes() + LoadGenerator.REQUEST_OVERHEAD_BYTES;
         long bytesPerSecond = (long)
@@ -116,11 +116,12 @@ public final class WorkerGroup implements AutoCloseable {
         long contentMib = traffic.payload().equals(Payload.DEFAULT)
                 ? 0
                 : traffic.blockSizes().highBytes() >> 13;
-        return Math.min(4096, 192 + contentMib + spec.clientsPerWorker() / 4 + ((bytesPerSecond * HEAP_SECONDS) >> 20));
+        return Math.min(
+                4096, 192 + contentMib + spec.clientsPerWorker() / 4 + ((3 * bytesPerSecond * stallSeconds) >> 20));
     }
 
     private static List<String> createJvmOptions(LoadSpec spec) {
-        long heapMib = computeHeapMib(spec);
+        long heapMib = computeHeapMib(spec, DEFAULT_STALL_SECONDS);
         // Without a limit, each of many JVMs sizes its thread pools for the whole machine.
         int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / spec.workerCount());
         return List.of(

@@ -8,6 +8,8 @@ import java.util.TreeMap;
 final class CounterTotals {
     private final Map<String, Double> totals = new TreeMap<>();
     private final Map<String, Double> lastValues = new HashMap<>();
+    private final Map<String, Double> gauges = new HashMap<>();
+    private long integratedNanos = System.nanoTime();
 
     /** Records the value of a counter that starts at zero with its {@code source}. */
     synchronized void recordCounter(String name, String source, double value) {
@@ -24,7 +26,14 @@ final class CounterTotals {
         totals.merge(name, amount, Double::sum);
     }
 
+    /** From now on, the total {@code name} grows by {@code value} in each millisecond. */
+    synchronized void setGauge(String name, double value) {
+        integrateGauges();
+        gauges.put(name, value);
+    }
+
     synchronized Map<String, Double> copyTotals() {
+        integrateGauges();
         return new TreeMap<>(totals);
     }
 
@@ -32,5 +41,12 @@ final class CounterTotals {
         Map<String, Double> increases = new TreeMap<>();
         end.forEach((name, value) -> increases.put(name, value - start.getOrDefault(name, 0.0)));
         return increases;
+    }
+
+    private void integrateGauges() {
+        long nowNanos = System.nanoTime();
+        double elapsedMillis = (nowNanos - integratedNanos) / 1e6;
+        integratedNanos = nowNanos;
+        gauges.forEach((name, value) -> addAmount(name, value * elapsedMillis));
     }
 }

@@ -35,7 +35,6 @@ final class NodeMeter implements MachineReport.Meter {
 
     private final SupervisedNode node;
     private final URI metricsUri;
-    private long lastReadNanos = System.nanoTime();
 
     NodeMeter(SupervisedNode node, String httpAddress) {
         this.node = node;
@@ -44,9 +43,16 @@ final class NodeMeter implements MachineReport.Meter {
 
     @Override
     public synchronized void recordCounters(CounterTotals totals) throws IOException {
-        long nowNanos = System.nanoTime();
-        double elapsedMillis = (nowNanos - lastReadNanos) / 1e6;
-        lastReadNanos = nowNanos;
+        try {
+            recordProcess(totals);
+        } catch (IOException e) {
+            // The node has probably exited, and then leads nothing.
+            recordLedShards(totals, 0);
+            throw e;
+        }
+    }
+
+    private void recordProcess(CounterTotals totals) throws IOException {
         long pid = node.getPid();
         try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
             threads.forEach(thread -> recordThread(totals, thread));
@@ -60,12 +66,16 @@ final class NodeMeter implements MachineReport.Meter {
                 totals.recordCounter(
                         counter, pid + series, Double.parseDouble(value) * (counter.endsWith("_ms") ? 1e3 : 1));
             } else if (metric.equals("varve_led_shards")) {
-                totals.addAmount("led_shard_ms", Double.parseDouble(value) * elapsedMillis);
-                totals.addAmount("leader_ms", Math.signum(Double.parseDouble(value)) * elapsedMillis);
+                recordLedShards(totals, Double.parseDouble(value));
             } else if (metric.equals("varve_degraded")) {
-                totals.addAmount("degraded_ms", Double.parseDouble(value) * elapsedMillis);
+                totals.setGauge("degraded_ms", Double.parseDouble(value));
             }
         }
+    }
+
+    private static void recordLedShards(CounterTotals totals, double shardCount) {
+        totals.setGauge("led_shard_ms", shardCount);
+        totals.setGauge("leader_ms", Math.signum(shardCount));
     }
 
     private List<String> readMetrics() throws IOException {

@@ -165,7 +165,6 @@ public final class ReportMerger {
                 .put("max_clock_uncertainty_ms", findMaximum("clock_uncertainty_ms"))
                 .put("max_memory_utilization", findMaximum("memory_utilization"))
                 .put("max_simulator_overhead_p99_ms", findMaximum("simulator_overhead_p99_ms"))
-                .put("max_simulator_stored_mib", findMaximum("simulator_stored_mib"))
                 .put("run_id", runId)
                 .putAll(describeTime())
                 .putAll(reports.firstEntry().getValue().selectFields("settings"))

@@ -33,11 +33,11 @@ final class SimulatorMeter implements MachineReport.Meter {
         }
     }
 
-    /** Describes how late the simulator's responses were since its start, and its contents. */
+    /** Describes how late the simulator's responses were since its start. */
     Report describeSimulator() {
-        Counters counters = simulator.getCounters();
         return new Report()
-                .put("simulator_overhead_p99_ms", counters.overhead().p99Millis())
-                .put("simulator_stored_mib", counters.storedBytes() >> 20);
+                .put(
+                        "simulator_overhead_p99_ms",
+                        simulator.getCounters().overhead().p99Millis());
     }
 }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import io.varve.bench.load.ClientDriver;
 import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.Worker;
 import io.varve.bench.load.WorkerGroup;
 import io.varve.localcluster.JavaCommand;
 import io.varve.localcluster.JavaProcess;
@@ -37,12 +38,19 @@ public final class MachineProcesses {
         return logDirectory;
     }
 
-    /** A worker may grow to a quarter of the memory, so that it holds the commits of a long stall instead of failing them. */
+    /**
+     * With up to a quarter of the memory, a worker holds the commits of a partition until they time out. Its heap has a fixed size,
+     * because touching new pages would stop it for seconds.
+     */
     public JavaCommand createWorkerCommand(LoadSpec load, Path logFile) {
-        long heapMib = Math.max(WorkerGroup.computeHeapMib(load), ClusterOptions.MEMORY_MIB / 4 / load.workerCount());
+        long heapMib = Math.max(
+                WorkerGroup.computeHeapMib(load, WorkerGroup.DEFAULT_STALL_SECONDS),
+                Math.min(
+                        WorkerGroup.computeHeapMib(load, (int) Worker.DRAIN_TIMEOUT.toSeconds()),
+                        ClusterOptions.MEMORY_MIB / 4 / load.workerCount()));
         return new JavaCommand(ClientDriver.class.getName(), logFile)
                 .credentials(getCredentials())
-                .addJvmOptions(List.of("-Xmx" + heapMib + "m"))
+                .addJvmOptions(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"))
                 .addArguments(List.of(directory.toString()));
     }
 
