@@ -21,11 +21,16 @@ final class BucketClient implements AutoCloseable {
     private final CredentialCache signingCredentials;
     private final @Nullable ConnectionLease lease;
 
-    BucketClient(S3Location location, BucketEndpoint endpoint, CredentialCache identity, Duration requestTimeout) {
+    BucketClient(
+            S3Location location,
+            BucketEndpoint endpoint,
+            HttpResources resources,
+            CredentialCache identity,
+            Duration requestTimeout) {
         this.requests = new S3Requests(location);
         this.usesSessions = location.isDirectoryBucket();
         this.signer = new RequestSigner(endpoint, usesSessions ? "s3express" : "s3");
-        this.transport = new HttpTransport(endpoint.url(), requestTimeout);
+        this.transport = new HttpTransport(endpoint.url(), resources, requestTimeout);
         this.identity = identity;
         this.signingCredentials = usesSessions ? new CredentialCache(this::createSession, System::nanoTime) : identity;
         this.lease = null;

@@ -7,9 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -17,7 +15,6 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.varve.storage.internal.HttpsProxy;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -36,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -52,10 +48,6 @@ import org.jspecify.annotations.Nullable;
 final class HttpTransport implements AutoCloseable {
     private static final int MAX_REQUESTS_IN_FLIGHT = 8192;
 
-    /** For puts, and again for all other requests, so that a backlog of reads cannot delay the log. */
-    private static final int MAX_ACTIVE_CONNECTIONS = 1024;
-
-    private static final int MAX_EVENT_LOOPS = 4;
     private static final int BACKLOG_TASK_COUNT = 4;
 
     private final URI url;
@@ -64,24 +56,23 @@ final class HttpTransport implements AutoCloseable {
     private final @Nullable SslContext sslContext;
     private final @Nullable HttpsProxy proxy;
     private final EventLoopGroup eventLoops;
-    private final ExecutorService workers =
-            Executors.newFixedThreadPool(MAX_EVENT_LOOPS, new DefaultThreadFactory("varve-s3-worker", true));
+    private final ExecutorService workers;
     private final List<ConnectionPool> pools = new ArrayList<>();
     private final Set<HttpExchange> exchanges = ConcurrentHashMap.newKeySet();
-    private final ConcurrencyLimiter putLimiter = new ConcurrencyLimiter(MAX_ACTIVE_CONNECTIONS);
-    private final ConcurrencyLimiter otherLimiter = new ConcurrencyLimiter(MAX_ACTIVE_CONNECTIONS);
+    private final ConcurrencyLimiter putLimiter;
+    private final ConcurrencyLimiter otherLimiter;
 
-    HttpTransport(URI url, Duration requestTimeout) {
+    HttpTransport(URI url, HttpResources resources, Duration requestTimeout) {
         boolean secure = url.getScheme().equals("https");
         this.url = url;
         this.port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
         this.requestTimeout = requestTimeout;
         this.sslContext = secure ? createSslContext() : null;
         this.proxy = HttpsProxy.findProxy(url).orElse(null);
-        this.eventLoops = new MultiThreadIoEventLoopGroup(
-                Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors()),
-                new DefaultThreadFactory("varve-s3", true),
-                NioIoHandler.newFactory());
+        this.eventLoops = resources.eventLoops();
+        this.workers = resources.workers();
+        this.putLimiter = new ConcurrencyLimiter(resources.connectionLimit());
+        this.otherLimiter = new ConcurrencyLimiter(resources.connectionLimit());
         eventLoops.forEach(eventLoop -> pools.add(new ConnectionPool((SingleThreadEventLoop) eventLoop)));
     }
 

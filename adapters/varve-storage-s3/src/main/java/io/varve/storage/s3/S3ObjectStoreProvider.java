@@ -42,9 +42,11 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
     }
 
     private static ObjectStore open(S3Location location, CredentialCache credentials, Duration requestTimeout) {
-        List<S3ObjectStore> partitions = BucketEndpoint.resolveEndpoints(location).stream()
-                .map(endpoint ->
-                        new S3ObjectStore(location, new BucketClient(location, endpoint, credentials, requestTimeout)))
+        List<BucketEndpoint> endpoints = BucketEndpoint.resolveEndpoints(location);
+        HttpResources resources = HttpResources.create(endpoints.size());
+        List<S3ObjectStore> partitions = endpoints.stream()
+                .map(endpoint -> new S3ObjectStore(
+                        location, new BucketClient(location, endpoint, resources, credentials, requestTimeout)))
                 .toList();
         return partitions.size() == 1
                 ? partitions.get(0)

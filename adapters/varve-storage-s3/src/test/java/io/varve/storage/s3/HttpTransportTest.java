@@ -1,0 +1,41 @@
+package io.varve.storage.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HttpTransportTest {
+    @Test
+    void aBurstToOneOfManyServersReusesItsConnections() throws IOException {
+        HttpResources resources = HttpResources.create(100);
+        try (ScriptedServer server = new ScriptedServer(HttpServer.create());
+                HttpTransport transport = new HttpTransport(
+                        URI.create("http://127.0.0.1:" + server.getPort()), resources, Duration.ofSeconds(60))) {
+            List<CompletableFuture<HttpReply>> replies = IntStream.range(0, 300)
+                    .mapToObj(index -> transport.sendRequest(
+                            RequestKind.OTHER,
+                            null,
+                            () -> new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.HEAD, "/")))
+                    .toList();
+
+            assertThat(replies)
+                    .allSatisfy(reply -> assertThat(reply.join().status()).isEqualTo(404));
+            // Each of up to four event loops has its own idle connections.
+            assertThat(server.requests.stream()
+                            .map(ScriptedServer.Request::clientPort)
+                            .distinct()
+                            .count())
+                    .isLessThanOrEqualTo(4 * 16);
+        }
+    }
+}
