@@ -1,5 +1,7 @@
 package io.varve.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import io.varve.protocol.BufferLayout;
 import io.varve.protocol.BufferValues;
@@ -83,6 +85,34 @@ record FlatColumn(int length, BitSet nulls, BufferValues values) {
                 .order(ByteOrder.LITTLE_ENDIAN));
         buffers.addAll(values.toBuffers());
         return new ArrowArray(field, length, nulls.cardinality(), buffers, List.of());
+    }
+
+    /** Like {@link #toArray}, but keeps a dictionary of strings, to which it adds a null. It checks the result's buffers. */
+    ColumnArray toColumnArray(Field field) {
+        ColumnArray result = values instanceof BufferValues.Strings strings && strings.codes() != null
+                ? keepDictionary(strings, strings.codes(), field)
+                : new ColumnArray(toArray(field), null);
+        ArrayValidator.checkBuffers(result.values());
+        return result;
+    }
+
+    private ColumnArray keepDictionary(BufferValues.Strings strings, long[] storedCodes, Field field) {
+        int entryCount = strings.offsets().length - 1;
+        int[] codes = new int[length];
+        for (int row = 0; row < length; row++) {
+            codes[row] = (int) storedCodes[row];
+            checkArgument(codes[row] >= 0 && codes[row] < entryCount, "a dictionary code is out of range");
+        }
+        nulls.stream().forEach(row -> codes[row] = entryCount);
+        int[] offsets = Arrays.copyOf(strings.offsets(), entryCount + 2);
+        offsets[entryCount + 1] = offsets[entryCount];
+        BitSet nullEntries = new BitSet();
+        nullEntries.set(entryCount);
+        // Without a null row, the result has no null either, which spares an engine its checks for them.
+        FlatColumn entries = nulls.isEmpty()
+                ? new FlatColumn(entryCount, nulls, new BufferValues.Strings(strings.text(), strings.offsets(), null))
+                : new FlatColumn(entryCount + 1, nullEntries, new BufferValues.Strings(strings.text(), offsets, null));
+        return new ColumnArray(entries.toArray(field), codes);
     }
 
     private static BitSet findNulls(ArrowArray array, ByteBuffer bitmap, int @Nullable [] rows) {

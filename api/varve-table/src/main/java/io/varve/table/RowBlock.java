@@ -108,7 +108,7 @@ public final class RowBlock {
      * @param reader gets an array for each column, or empty if the block lacks it. The arrays are valid only during the call
      */
     public <T> T readArrays(
-            List<Column> columns, BufferAllocator allocator, Function<List<Optional<ArrowArray>>, T> reader) {
+            List<Column> columns, BufferAllocator allocator, Function<List<Optional<ColumnArray>>, T> reader) {
         checkColumns(columns);
         if (columns.isEmpty()) {
             return reader.apply(List.of());
@@ -127,12 +127,20 @@ public final class RowBlock {
     }
 
     /** Adds the vector to {@code converted} if the result is a view of one. */
-    private ArrowArray viewColumn(
+    private ColumnArray viewColumn(
             DecodedBlock block, Column stored, Column column, BufferAllocator allocator, List<FieldVector> converted) {
+        // Any well-formed value is valid for these types, so the check of their buffers suffices.
+        if (stored.type().equals(column.type())
+                && (stored.type().equals(ColumnType.VARCHAR) || stored.type().equals(ColumnType.BLOB))) {
+            Optional<FlatColumn> strings = block.decodeFlatColumn(stored, null);
+            if (strings.isPresent()) {
+                return strings.get().toColumnArray(stored.toField());
+            }
+        }
         ArrowArray array = requireNonNull(block.getArray(stored.name()));
         if (stored.type().equals(column.type()) && !ArrowTypes.holdsSqlText(array.field(), stored.type())) {
             ArrayValidator.checkColumn(array, stored.type());
-            return array;
+            return new ColumnArray(array, null);
         }
         FieldVector vector = ArrowRows.createRows(
                         List.of(column),
@@ -141,7 +149,7 @@ public final class RowBlock {
                         (target, index) -> block.readColumn(schema, column, target, new BitSet()))
                 .getVector(0);
         converted.add(vector);
-        return ArrowArray.ofVector(vector);
+        return new ColumnArray(ArrowArray.ofVector(vector), null);
     }
 
     /** Waits for the fetch, and returns false if it ended early because no row matches the scan's filter. */

@@ -3,12 +3,16 @@ package io.varve.trino;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
+import io.trino.spi.block.DictionaryBlock;
 import io.trino.spi.block.RunLengthEncodedBlock;
 import io.varve.table.ArrowArray;
 import io.varve.table.Column;
+import io.varve.table.ColumnArray;
 import io.varve.table.RowBlock;
+import java.nio.IntBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 
@@ -36,25 +40,38 @@ final class PageConverter {
             return List.of(new Page(block.getRowCount()));
         }
         List<RowSelection> selections = RowSelection.partitionRows(block.getStoredIndexes(), MAX_PAGE_ROW_COUNT);
-        return block.readArrays(
-                columns,
-                allocator,
-                arrays -> selections.stream()
-                        .map(rows -> new Page(
-                                rows.getRowCount(),
-                                IntStream.range(0, columns.size())
-                                        .mapToObj(index -> convertColumn(index, arrays.get(index), rows))
-                                        .toArray(Block[]::new)))
-                        .toList());
+        return block.readArrays(columns, allocator, arrays -> {
+            List<List<Block>> blocksByColumn = IntStream.range(0, columns.size())
+                    .mapToObj(index -> convertColumn(index, arrays.get(index), selections))
+                    .toList();
+            return IntStream.range(0, selections.size())
+                    .mapToObj(page -> new Page(blocksByColumn.stream()
+                            .map(blocks -> blocks.get(page))
+                            .toArray(Block[]::new)))
+                    .toList();
+        });
     }
 
-    private Block convertColumn(int index, Optional<ArrowArray> array, RowSelection rows) {
-        TypeMapping mapping = mappings.get(index);
-        if (array.isEmpty()) {
-            return RunLengthEncodedBlock.create(mapping.trinoType(), null, rows.getRowCount());
+    /** Returns a block for each of {@code selections}. They share a dictionary, whose results Trino then reuses from page to page. */
+    private List<Block> convertColumn(int index, Optional<ColumnArray> column, List<RowSelection> selections) {
+        Function<RowSelection, Block> converter;
+        if (column.isEmpty()) {
+            converter = rows -> RunLengthEncodedBlock.create(mappings.get(index).trinoType(), null, rows.getRowCount());
+        } else if (column.get().codes() instanceof int[] codes) {
+            ArrowArray entries = column.get().values();
+            Block dictionary = convertArray(index, entries, RowSelection.ofAllRows(entries.length()));
+            converter = rows ->
+                    DictionaryBlock.create(rows.getRowCount(), dictionary, rows.readInts(IntBuffer.wrap(codes)));
+        } else {
+            converter = rows -> convertArray(index, column.get().values(), rows);
         }
+        return selections.stream().map(converter).toList();
+    }
+
+    private Block convertArray(int index, ArrowArray array, RowSelection rows) {
+        TypeMapping mapping = mappings.get(index);
         try {
-            return mapping.convertArray(array.get(), rows);
+            return mapping.convertArray(array, rows);
         } catch (UnsupportedValueException e) {
             Column column = columns.get(index);
             throw new TrinoException(

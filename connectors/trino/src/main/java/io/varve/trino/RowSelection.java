@@ -32,6 +32,10 @@ final class RowSelection {
         this.validity = validity;
     }
 
+    static RowSelection ofAllRows(int rowCount) {
+        return new RowSelection(null, 0, rowCount, null);
+    }
+
     /** Divides the set bits of {@code rows} into selections that span at most {@code maxRowCount} indexes. */
     static List<RowSelection> partitionRows(BitSet rows, int maxRowCount) {
         List<RowSelection> selections = new ArrayList<>();
@@ -137,8 +141,11 @@ final class RowSelection {
     }
 
     int[] readInts(ArrowArray array) {
+        return readInts(array.getValues().asIntBuffer());
+    }
+
+    int[] readInts(IntBuffer source) {
         int[] values = new int[rowCount];
-        IntBuffer source = array.getValues().asIntBuffer();
         forEachRun((position, count) -> source.get(getIndex(position), values, position, count));
         return values;
     }

@@ -334,6 +334,22 @@ class TypesTest extends TrinoTestBase {
         assertSameRows("SELECT * FROM t ORDER BY id");
     }
 
+    /** A scan of some columns keeps the dictionaries with which repeated text is stored. */
+    @Test
+    void repeatedTextWithNullsSurvivesUpserts() throws IOException, SQLException {
+        String rows = """
+                SELECT id, ['', 'é', 'b', NULL][1 + (hash(id, %1$d) %% 4)::INTEGER] AS label, 'v' || hash(id, %1$d) %% 3000 AS name,
+                    encode('x' || hash(id) %% 3) AS bytes, NULL::VARCHAR AS absent, 0 AS unread
+                FROM range(0, 20000, %1$d) AS ids(id)""";
+        for (int step : List.of(1, 64)) {
+            importRows(database, "t", rows.formatted(step), "id");
+            assertSameRows("SELECT id, label, name, absent FROM t ORDER BY id");
+            assertSameRows(
+                    "SELECT label, count(DISTINCT bytes), count(name), max(name) FROM t WHERE name LIKE 'v1%' GROUP BY 1 ORDER BY 1");
+            assertSameRows("SELECT id, label, name FROM t WHERE id IN (64, 65, 19000) ORDER BY id");
+        }
+    }
+
     private static TypeCase listOrdered(String type, String trinoType, String... values) {
         return new TypeCase(type, trinoType, List.of(values), true, "%s", "%s");
     }

@@ -83,8 +83,11 @@ class ScanPlannerTest extends TransactionTestBase {
                     allocator,
                     arrays -> block.getStoredIndexes().stream()
                             .limit(3)
-                            .mapToObj(index ->
-                                    arrays.get(0).orElseThrow().getValues().getLong(Long.BYTES * index))
+                            .mapToObj(index -> arrays.get(0)
+                                    .orElseThrow()
+                                    .values()
+                                    .getValues()
+                                    .getLong(Long.BYTES * index))
                             .toList());
             assertThat(ids).containsExactly(0L, 2L, 3L);
             assertThat(allocator.getPeakMemoryAllocation()).isZero();
