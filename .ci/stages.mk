@@ -6,7 +6,7 @@ PYTHON_TOOLS := $(CURDIR)/target/ci-python
 NEWEST_PYTHON := 3.13
 NEWEST_PYTHON_TOOLS := $(PYTHON_TOOLS)-$(NEWEST_PYTHON)
 SPARK_TOOLS := $(CURDIR)/target/ci-spark
-export SPARK_HOME := $(SPARK_TOOLS)/lib/python3.12/site-packages/pyspark
+export SPARK_HOME := $(SPARK_TOOLS)/lib/python3.11/site-packages/pyspark
 export PYSPARK_PYTHON := $(SPARK_TOOLS)/bin/python
 # examples/trino/find-jdk looks here first, and then among the installed JDKs.
 TRINO_TOOLS := $(CURDIR)/target/ci-jdk
@@ -93,7 +93,7 @@ newest-python-tools: python-tools
 	    pytest=9 grpcio=1.78 protobuf=6 pyarrow=24 python-duckdb=1.5 python-xxhash pandas=3 polars=1 anyio=4'
 
 spark-tools: newest-python-tools
-	$(RUN) 'test -x $(SPARK_HOME)/bin/spark-submit || $(CREATE_ENVIRONMENT) $(SPARK_TOOLS) python=3.12 pyspark=4.1'
+	$(RUN) 'test -x $(SPARK_HOME)/bin/spark-submit || $(CREATE_ENVIRONMENT) $(SPARK_TOOLS) python=3.11 pyspark=4.1 mypy=2.3'
 
 trino-tools:
 	$(RUN) 'examples/trino/find-jdk || CONDA_PKGS_DIRS=$(SCRATCH_DIRECTORY)/jdk-packages $(CREATE_ENVIRONMENT) $(TRINO_TOOLS) openjdk=25'
@@ -159,7 +159,7 @@ newest-python-tests: newest-python-tools
 spark: spark-tools build
 	$(RUN) 'cd $(SCRATCH_DIRECTORY)/slow; for command in "format --check" check; do \
 	    $(TOOLS)/bin/ruff $$command --no-cache --config examples/python/ruff.toml connectors/spark; done; \
-	    $(TOOLS)/bin/mypy --strict --cache-dir=/dev/null --python-version 3.12 --python-executable $(PYSPARK_PYTHON) connectors/spark; \
+	    $(SPARK_TOOLS)/bin/mypy --strict --cache-dir=/dev/null connectors/spark; \
 	    $(filter-out -Dquick,$(PRIVATE_MAVEN)) -Pspark --projects connectors/spark verify'
 
 release: tools spark-tools trino-tools $(firstword $(RELEASE_STAGES))
