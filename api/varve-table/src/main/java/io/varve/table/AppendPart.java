@@ -1,7 +1,9 @@
 package io.varve.table;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.varve.protocol.v1.Batch;
-import java.io.Serializable;
+import io.varve.protocol.v1.BatchPage;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -10,4 +12,25 @@ import java.util.List;
  * @param batches describe the blocks, without their data
  * @param rowHash the sum of the rows' hashes, or zero without an idempotency key
  */
-public record AppendPart(List<Batch> batches, long rowCount, long rowHash) implements Serializable {}
+public record AppendPart(List<Batch> batches, long rowCount, long rowHash) {
+    /** Parses a result of {@link #toBytes} from a process of the same release. */
+    public static AppendPart fromBytes(byte[] bytes) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        long rowCount = buffer.getLong();
+        long rowHash = buffer.getLong();
+        try {
+            return new AppendPart(BatchPage.parseFrom(buffer).getBatchesList(), rowCount, rowHash);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("The %d bytes are not a part of an append".formatted(bytes.length), e);
+        }
+    }
+
+    public byte[] toBytes() {
+        byte[] page = BatchPage.newBuilder().addAllBatches(batches).build().toByteArray();
+        return ByteBuffer.allocate(2 * Long.BYTES + page.length)
+                .putLong(rowCount)
+                .putLong(rowHash)
+                .put(page)
+                .array();
+    }
+}

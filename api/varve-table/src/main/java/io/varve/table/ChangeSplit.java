@@ -2,7 +2,6 @@ package io.varve.table;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.varve.client.BlockInfo;
 import io.varve.client.VarveClient;
@@ -73,8 +72,8 @@ public final class ChangeSplit implements Serializable {
                     KeyMatcher.ALL_ROWS,
                     fetchedBytes,
                     /* decompressesAhead= */ false);
-            return Streams.zip(group.blocks().stream(), Streams.stream(scan), ChangedBlock::selectRows)
-                    .iterator();
+            Iterator<ChangedBlock> changes = group.blocks().iterator();
+            return Iterators.transform(scan, rows -> changes.next().selectRows(rows));
         }));
     }
 

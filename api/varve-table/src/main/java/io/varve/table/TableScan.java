@@ -1,11 +1,13 @@
 package io.varve.table;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.MapMaker;
 import io.varve.client.BlockInfo;
 import io.varve.client.Snapshot;
 import io.varve.protocol.runtime.WorkMeter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.Set;
@@ -22,6 +24,13 @@ final class TableScan extends AbstractIterator<RowBlock> {
             Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
     /** Only the front of the window is decompressed, so that a few buffers serve the whole scan. */
     private static final long MAX_UNCOMPRESSED_BYTES = MAX_STORED_BYTES / 4;
+
+    /** An engine runs a scan on each core, whatever its heap, so those scans share these bytes. */
+    private static final long MAX_SHARED_STORED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    /** The unfinished scans of splits. Nothing closes an abandoned scan, so it leaves when its blocks are collected. */
+    private static final Set<TableScan> SPLIT_SCANS =
+            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
     private final Snapshot snapshot;
     private final String table;
@@ -69,8 +78,13 @@ final class TableScan extends AbstractIterator<RowBlock> {
 
     @Override
     protected @Nullable RowBlock computeNext() {
+        long maxStoredBytes = MAX_STORED_BYTES;
+        if (!decompressesAhead) {
+            SPLIT_SCANS.add(this);
+            maxStoredBytes = Math.min(maxStoredBytes, 1 + MAX_SHARED_STORED_BYTES / Math.max(1, SPLIT_SCANS.size()));
+        }
         while (fetches.size() + decompressions.size() < MAX_WINDOW_BLOCKS
-                && storedBytes < MAX_STORED_BYTES
+                && storedBytes < maxStoredBytes
                 && blocks.hasNext()) {
             BlockInfo block = blocks.next();
             fetches.add(new BlockSource(block, startFetch(block)));
@@ -86,6 +100,7 @@ final class TableScan extends AbstractIterator<RowBlock> {
         }
         BlockSource block = decompressions.poll();
         if (block == null) {
+            SPLIT_SCANS.remove(this);
             return endOfData();
         }
         storedBytes -= block.getInfo().getStoredSize();

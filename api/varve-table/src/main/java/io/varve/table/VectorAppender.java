@@ -19,6 +19,7 @@ import org.apache.arrow.vector.BitVectorHelper;
 import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.NullVector;
+import org.apache.arrow.vector.UInt8Vector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.complex.FixedSizeListVector;
 import org.apache.arrow.vector.complex.LargeListVector;
@@ -120,6 +121,14 @@ final class VectorAppender {
         if (sourceType instanceof ArrowType.Timestamp timestamp && timestamp.getTimezone() != null) {
             sourceType = new ArrowType.Timestamp(timestamp.getUnit(), "UTC");
         }
+        if (sourceType instanceof ArrowType.Decimal from
+                && type.getArrowType() instanceof ArrowType.Decimal to
+                && from.getBitWidth() == to.getBitWidth()
+                && from.getScale() == to.getScale()
+                && from.getPrecision() < to.getPrecision()
+                && type.getKind() == Kind.DECIMAL) {
+            sourceType = to;
+        }
         if (!sourceType.equals(type.getArrowType())) {
             return createConverter(new Column("value", type));
         }
@@ -137,6 +146,22 @@ final class VectorAppender {
                 WorkMeter.reserveBytes(size);
                 ValueParser.parseValue(ByteBuffer.wrap(strings.get(from)), column, target, to);
                 WorkMeter.releaseBytes(size);
+            });
+        }
+        if (source instanceof BaseIntVector integers
+                && !(source instanceof UInt8Vector)
+                && target instanceof BaseIntVector results) {
+            // The general conversion allocates a BigDecimal for each value.
+            long minimum = type.getFixedPoint().minimum().longValue();
+            long maximum = target instanceof UInt8Vector
+                    ? Long.MAX_VALUE
+                    : type.getFixedPoint().maximum().longValue();
+            return copyEach((from, to) -> {
+                long value = integers.getValueAsLong(from);
+                if (value < minimum || value > maximum) {
+                    throw new InexactValueException(column, Long.toString(value));
+                }
+                results.setWithPossibleTruncate(to, value);
             });
         }
         IntFunction<byte[]> reader = ScalarConverter.createReader(source, column);

@@ -11,6 +11,7 @@ import io.varve.table.TableException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
@@ -32,6 +33,9 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
     /** The checkpoint of an unchanged table still moves this often, so that its version has not expired at a restart. */
     private static final Duration IDLE_BATCH_INTERVAL = Duration.ofMinutes(1);
 
+    /** Spark asks an idle source every 10 ms, and each read of the latest version can cost a store request. */
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(200);
+
     private final SourceTable table;
 
     private final ScanReaderFactory readerFactory;
@@ -42,6 +46,7 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
     private long unchangedVersion = -1;
 
     private long lastBatchNanos = System.nanoTime();
+    private long nextPollNanos = System.nanoTime();
 
     /** The last version of a query with the trigger AvailableNow. */
     private long finalVersion = Long.MAX_VALUE;
@@ -86,6 +91,7 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
     @Override
     public Offset latestOffset(Offset startOffset, ReadLimit limit) {
         ChangeOffset start = (ChangeOffset) startOffset;
+        LockSupport.parkNanos(nextPollNanos - System.nanoTime());
         long latestVersion = Math.min(finalVersion, database.getSnapshot().getVersion());
         if (start.equals(ChangeOffset.BEFORE_TABLE)) {
             return new ChangeOffset(start.version, latestVersion);
@@ -111,6 +117,7 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
                 || finalVersion != Long.MAX_VALUE
                 || System.nanoTime() - lastBatchNanos > IDLE_BATCH_INTERVAL.toNanos();
         if (!isBatchDue || feed.getLastVersion() == start.version) {
+            nextPollNanos = System.nanoTime() + IDLE_POLL_INTERVAL.toNanos();
             return start;
         }
         lastBatchNanos = System.nanoTime();

@@ -40,7 +40,7 @@ final class OpenWrite implements AutoCloseable {
     CommitResult commitResults(WriterCommitMessage[] results, WriteOptions options) {
         return append.commit(
                 Arrays.stream(results)
-                        .map(result -> ((TaskWriter.Result) result).part())
+                        .map(result -> ((TaskWriter.Result) result).getPart())
                         .toList(),
                 write.truncatesTable(),
                 options.withMessage(write.options().message()));

@@ -30,6 +30,9 @@ record ScanFilters(TableSchema tableSchema, StructType sparkSchema) {
     private static final String GREATEST_SUFFIX =
             Character.toString(Character.MAX_CODE_POINT).repeat(8);
 
+    /** The keys of a join can be millions, which would take seconds to translate, and would hardly skip a block. */
+    private static final int MAX_VALUE_COUNT = 10_000;
+
     boolean canSkipBlocks(Predicate predicate) {
         return !translateExpression(predicate).equals(ScanFilter.ALL_ROWS);
     }
@@ -47,9 +50,11 @@ record ScanFilters(TableSchema tableSchema, StructType sparkSchema) {
             case "AND" -> new ScanFilter.AllOf(Lists.transform(operands, this::translateExpression));
             case "OR" -> new ScanFilter.AnyOf(Lists.transform(operands, this::translateExpression));
             case "IN" ->
-                new ScanFilter.AnyOf(Lists.transform(
-                        operands.subList(1, operands.size()),
-                        value -> translateComparison("=", operands.get(0), value)));
+                operands.size() > MAX_VALUE_COUNT
+                        ? ScanFilter.ALL_ROWS
+                        : new ScanFilter.AnyOf(Lists.transform(
+                                operands.subList(1, operands.size()),
+                                value -> translateComparison("=", operands.get(0), value)));
             case "=", "<=>", "<", "<=", ">", ">=", "STARTS_WITH" ->
                 translateComparison(predicate.name(), operands.get(0), operands.get(1));
             default -> ScanFilter.ALL_ROWS;

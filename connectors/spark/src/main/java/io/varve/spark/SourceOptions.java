@@ -41,16 +41,21 @@ record SourceOptions(
             "tls",
             "caFile");
 
-    /** Spark passes its own options on. */
+    /** Spark also passes the options of a stream, and the properties of a table in its catalog. */
     private static final Set<String> ACCEPTED_NAMES = ImmutableSortedSet.orderedBy(String.CASE_INSENSITIVE_ORDER)
             .addAll(NAMES)
-            .add("checkpointLocation", "queryName", "path")
+            .add("checkpointLocation", "queryName", "path", "provider", "owner", "comment", "location", "external")
             .build();
 
     /** Refuses an unknown option, because a misspelled {@code version} would read other rows. */
     static SourceOptions parse(CaseInsensitiveStringMap options) {
         for (String name : options.asCaseSensitiveMap().keySet()) {
-            checkArgument(ACCEPTED_NAMES.contains(name), "The option '%s' is unknown; expected one of %s", name, NAMES);
+            // CREATE TABLE repeats each option with this prefix.
+            checkArgument(
+                    ACCEPTED_NAMES.contains(name.replaceFirst("^option\\.", "")),
+                    "The option '%s' is unknown; expected one of %s",
+                    name,
+                    NAMES);
         }
         String fromText = options.get("fromVersion");
         Long fromVersion = fromText == null ? null : Longs.tryParse(fromText);

@@ -16,7 +16,18 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final RowBuffer buffer;
     private final AppendPartWriter writer;
 
-    record Result(AppendPart part) implements WriterCommitMessage {}
+    /** Spark may send it with Kryo, which handles neither records nor Protocol Buffers. */
+    static final class Result implements WriterCommitMessage {
+        private final byte[] part;
+
+        Result(AppendPart part) {
+            this.part = part.toBytes();
+        }
+
+        AppendPart getPart() {
+            return AppendPart.fromBytes(part);
+        }
+    }
 
     record Factory(Connection connection, StructType schema, AppendPlan plan)
             implements DataWriterFactory, StreamingDataWriterFactory {

@@ -1,5 +1,6 @@
 package io.varve.spark;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.localcluster.Polling;
@@ -56,6 +57,36 @@ class BatchTest extends SparkTestBase {
         assertRefused(() -> spark.runQuery("INSERT INTO t VALUES (8)"), "A write takes none of the options");
         varve.database.expireVersions(3);
         assertRefused(() -> spark.loadTable("t", varve.getOptions("t", "version", "2")), "VersionExpiredException");
+    }
+
+    @Test
+    void catalogTableReadsTheLatestVersion() {
+        varve.appendRows("t", "SELECT 1 AS id");
+        spark.runQuery(varve.getOptions("t").entrySet().stream()
+                .map(option -> "%s '%s'".formatted(option.getKey(), option.getValue()))
+                .collect(joining(", ", "CREATE TABLE listed USING varve OPTIONS (", ")")));
+        spark.runQuery("INSERT INTO listed VALUES (2)");
+        assertThat(spark.runQuery("SELECT sum(id) FROM listed")).containsExactly(List.of("3"));
+        varve.appendRows("t", "SELECT 4 AS id");
+        assertThat(spark.runQuery("SELECT sum(id) FROM listed")).containsExactly(List.of("7"));
+        assertThat(spark.runQuery("SELECT sum(id) FROM listed WITH (version = 1)"))
+                .containsExactly(List.of("1"));
+        spark.runQuery("DROP TABLE listed");
+        assertSameResult(ALL_ROWS);
+    }
+
+    /** Such content takes other functions of zstd, which is Spark's version of that library. */
+    @Test
+    void rowCanExceedTheUsualSizeOfABlock() {
+        spark.writeRows("SELECT 1 AS id, repeat('varve', 2000000) AS text", "append", varve.getOptions("t"));
+        varve.appendRows("t", "SELECT 2 AS id, repeat('spark', 2000000) AS text");
+        assertSameResult("SELECT md5(text) FROM t ORDER BY id");
+        assertRefused(
+                () -> spark.writeRows(
+                        "SELECT array_join(transform(sequence(1, 300000), i -> md5(string(i))), '') AS text",
+                        "append",
+                        varve.getOptions("t")),
+                "limit");
     }
 
     @Test
@@ -132,6 +163,20 @@ class BatchTest extends SparkTestBase {
         assertThat(varve.getVersion()).isEqualTo(1);
         assertThat(varve.runQuery("SELECT count(*), count(DISTINCT id) FROM t"))
                 .containsExactly(List.of("30000", "30000"));
+    }
+
+    @Test
+    void nullsAndNestedValuesSurviveTheReuseOfATasksBuffer() {
+        String rows = """
+                SELECT id, if(id % 3 = 0, NULL, repeat('é', int(id % 7))) AS text, if(id % 7 = 0, NULL, id % 2 = 0) AS flag,
+                    if(id % 11 = 0, NULL, transform(sequence(0, id % 4), i -> if(i = 1, NULL, named_struct('a', string(i + id))))) AS list,
+                    if(id % 13 = 0, NULL, map(id, if(id % 3 = 1, NULL, array(id * 0.25)))) AS lookup
+                FROM range(0, 13000, 1, 1)
+                """;
+        spark.writeRows(rows, "append", varve.getOptions("t"));
+        spark.loadTable("t", varve.getOptions("t"));
+        String select = "SELECT to_json(struct(*)) FROM ";
+        assertThat(spark.runQuery(select + "t")).hasSize(13_000).isEqualTo(spark.runQuery(select + "(" + rows + ")"));
     }
 
     @Test

@@ -33,7 +33,12 @@ abstract class SparkTestBase {
         if (cluster == null) {
             Path logDirectory = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "processes-");
             // A task has two attempts.
-            spark = new SparkProcesses(logDirectory).startDriver("local[3,2]", "1g", "spark.sql.shuffle.partitions=2");
+            spark = new SparkProcesses(logDirectory)
+                    .startDriver(
+                            "local[3,2]",
+                            "1g",
+                            "spark.sql.shuffle.partitions=2",
+                            "spark.serializer=org.apache.spark.serializer.KryoSerializer");
             cluster = LocalCluster.start(new ClusterConfig(logDirectory)
                     .nodeCount(1)
                     .shardCount(1)

@@ -134,6 +134,7 @@ class StreamTest extends SparkTestBase {
         "restore, restored the database",
         "truncate, truncated the table",
         "drop, dropped the table",
+        "drop-database, NotFoundException",
         "expire, VersionExpiredException",
         "upsert, Set the option 'changes'"
     })
@@ -144,6 +145,7 @@ class StreamTest extends SparkTestBase {
             case "restore" -> varve.database.newRestore(2).commit();
             case "truncate" -> varve.database.newCommit().truncateTable("t").commit();
             case "drop" -> varve.database.newCommit().dropTable("t").commit();
+            case "drop-database" -> varve.recreateDatabase();
             case "upsert" -> varve.upsertRows("t", "SELECT 1 AS id, 'new' AS state");
             default -> {
                 appendId(3);

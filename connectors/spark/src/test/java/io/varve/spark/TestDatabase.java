@@ -53,6 +53,11 @@ final class TestDatabase implements AutoCloseable {
         return options;
     }
 
+    void recreateDatabase() {
+        client.dropDatabase(database.getName());
+        client.createDatabase(database.getName());
+    }
+
     long getVersion() {
         return database.getSnapshot().getVersion();
     }

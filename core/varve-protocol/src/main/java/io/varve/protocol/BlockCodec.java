@@ -1,7 +1,6 @@
 package io.varve.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
@@ -188,12 +187,10 @@ public final class BlockCodec {
             new SectionedFrame(frame).decodeContent(target, size);
         } else {
             try {
-                ByteBuffer source = ByteStrings.viewAsArray(frame);
-                ByteBuffer output = ByteBuffer.wrap(target, 0, size);
                 actualSize = size > MAX_SINGLE_CALL_BYTES
-                        ? decompressInChunks(source, output)
-                        : decompressBytes(source, output);
-            } catch (ZstdException e) {
+                        ? decompressInChunks(frame, target, size)
+                        : decompressBytes(ByteStrings.viewAsArray(frame), ByteBuffer.wrap(target, 0, size));
+            } catch (ZstdException | IOException e) {
                 throw new IllegalArgumentException(subject + " is not a zstd frame of " + size + " bytes", e);
             }
         }
@@ -239,37 +236,45 @@ public final class BlockCodec {
                 .array());
     }
 
+    /** In Spark, this class runs on Spark's older zstd library, which streams only direct buffers. */
     private static byte[] compressInChunks(byte[] content) {
-        ByteBuffer input = ByteBuffer.wrap(content).limit(0);
-        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(Zstd.compressBound(content.length)));
+        ByteBuffer input = ByteBuffer.allocateDirect(CHUNK_BYTES);
+        ByteBuffer output = ByteBuffer.allocateDirect(CHUNK_BYTES);
+        ByteBuffer frame = ByteBuffer.allocate(Math.toIntExact(Zstd.compressBound(content.length)));
         try (ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
             compressor.setPledgedSrcSize(content.length);
-            while (input.position() < content.length) {
-                input.limit(Math.min(content.length, input.position() + CHUNK_BYTES));
-                compressor.compressByteBufferStream(output, input, EndDirective.CONTINUE);
+            for (int offset = 0; offset < content.length; offset += CHUNK_BYTES) {
+                input.clear()
+                        .put(content, offset, Math.min(CHUNK_BYTES, content.length - offset))
+                        .flip();
+                while (input.hasRemaining()) {
+                    compressor.compressDirectByteBufferStream(output.clear(), input, EndDirective.CONTINUE);
+                    frame.put(output.flip());
+                }
             }
-            checkState(
-                    compressor.compressByteBufferStream(output, input, EndDirective.END),
-                    "The frame of %s bytes exceeds zstd's bound",
-                    content.length);
+            boolean isComplete;
+            do {
+                isComplete = compressor.compressDirectByteBufferStream(output.clear(), input, EndDirective.END);
+                frame.put(output.flip());
+            } while (!isComplete);
         }
-        return Arrays.copyOf(output.array(), output.position());
+        return Arrays.copyOf(frame.array(), frame.position());
     }
 
-    /** Returns the number of bytes that it wrote, or -1 if {@code frames} are incomplete or exceed {@code output}. */
-    private static int decompressInChunks(ByteBuffer frames, ByteBuffer output) {
-        int size = output.limit();
-        // A single call accepts any window size. This context has its own, so it is not pooled.
-        try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx().setLongMax(Zstd.windowLogMax())) {
-            long progress;
-            do {
-                progress = (long) frames.position() + output.position();
-                output.limit(Math.min(size, output.position() + CHUNK_BYTES));
-                if (decompressor.decompressByteBufferStream(output, frames) && !frames.hasRemaining()) {
-                    return output.position();
+    /** Returns the number of bytes that it wrote, or -1 if {@code frames} have more than {@code size}. */
+    private static int decompressInChunks(ByteString frames, byte[] target, int size) throws IOException {
+        // A single call accepts any window size.
+        try (InputStream content = new ZstdInputStreamNoFinalizer(frames.newInput(), RecyclingBufferPool.INSTANCE)
+                .setLongMax(Zstd.windowLogMax())) {
+            int offset = 0;
+            while (offset < size) {
+                int count = content.read(target, offset, Math.min(CHUNK_BYTES, size - offset));
+                if (count < 0) {
+                    return offset;
                 }
-            } while ((long) frames.position() + output.position() > progress);
-            return -1;
+                offset += count;
+            }
+            return content.read() < 0 ? size : -1;
         }
     }
 
