@@ -6,9 +6,11 @@ their queries through Arrow. Each format needs only its own package, besides `du
 
 import abc
 import argparse
+import functools
 import importlib
 import json
 import random
+import re
 import statistics
 import tempfile
 import time
@@ -41,6 +43,9 @@ class TableFormat(abc.ABC):
 
     @abc.abstractmethod
     def run_query(self, query: str) -> pa.Table: ...
+
+    def count_result_rows(self, query: str) -> int:
+        return len(self.run_query(query))
 
     def list_change_readers(self, key: str) -> dict[str, Callable[[], int]]:
         """Each reads the changes of the latest version, and returns their row count."""
@@ -102,7 +107,14 @@ class LanceFormat(TableFormat):
         self._open_table().delete(predicate)
 
     def run_query(self, query: str) -> pa.Table:
-        self.connection.register("t", self._open_table())
+        dataset_class = importlib.import_module("lance").LanceDataset
+
+        def create_scanner(dataset: object, columns: list[str] | None = None, filter: object = None) -> object:
+            # Lance 0.38 matches no row for an Arrow expression with a timestamp, so it gets that filter as SQL.
+            text, timestamp_count = re.subn(r"\d{4}-\d\d-\d\d [\d:.]+", r"timestamp '\g<0>'", str(filter))
+            return dataset_class.scanner(dataset, columns=columns, filter=text if timestamp_count else filter)
+
+        self.connection.register("t", type("Dataset", (dataset_class,), {"scanner": create_scanner})(self.directory))
         return self.connection.sql(query).to_arrow_table()
 
 
@@ -111,9 +123,11 @@ class DeltaFormat(TableFormat):
         return importlib.import_module("deltalake").DeltaTable(self.directory)
 
     def append_rows(self, rows: pa.Table) -> None:
-        configuration = None if self.directory.exists() else {"delta.enableChangeDataFeed": "true"}
-        write_table = importlib.import_module("deltalake").write_deltalake
-        write_table(self.directory, rows, mode="append", configuration=configuration)
+        library = importlib.import_module("deltalake")
+        configuration = {"delta.enableChangeDataFeed": "true", "delta.minWriterVersion": "4"}
+        options = {} if self.directory.exists() else {"configuration": configuration}
+        engine = {"engine": "rust"} if library.__version__.startswith("0.") else {}
+        library.write_deltalake(self.directory, rows, mode="append", **options, **engine)
 
     def upsert_rows(self, rows: pa.Table, key: str) -> None:
         merge = self._open_table().merge(rows, f't."{key}" = s."{key}"', "s", "t")
@@ -150,7 +164,7 @@ def time_job(name: str, table: TableFormat, runs: list[Callable[[], object]]) ->
 
 
 def run_benchmark(options: argparse.Namespace, data_set: DataSet, directory: Path) -> bool:
-    """Returns whether the table had the expected number of rows in the end."""
+    """Returns whether the queries and the final row count were right."""
     connection = duckdb.connect(config={"autoinstall_known_extensions": False})
     connection.execute(f"CREATE TABLE areas AS {AREAS}")
     row_count = options.rows or data_set.row_count
@@ -158,22 +172,29 @@ def run_benchmark(options: argparse.Namespace, data_set: DataSet, directory: Pat
     table = FORMATS[options.format](connection, directory / "table", options.endpoints)
     for file in files:
         table.append_rows(pq.read_table(file))
+    reference = duckdb.connect(config={"autoinstall_known_extensions": False})
+    reference.read_parquet(list(map(str, files))).create_view("t")
+    is_right = True
     for name in data_set.compared_queries:
-        time_job(name, table, options.rounds * [lambda name=name: len(table.run_query(data_set.queries[name]))])
+        query = data_set.queries[name]
+        if table.run_query(query).to_pylist() == reference.sql(query).to_arrow_table().to_pylist():
+            time_job(name, table, options.rounds * [functools.partial(table.count_result_rows, query)])
+        else:
+            is_right = False
+            print(json.dumps({"job": name, "is_equal": False}), flush=True)
     generator = random.Random(1)
     corrections = [
         connection.sql(
-            data_set.select_rows(f"unnest({generator.sample(range(row_count), KEY_COUNT)})", row_count)
+            data_set.select_rows(f"unnest({generator.sample(range(row_count), KEY_COUNT)}::BIGINT[])", row_count)
         ).to_arrow_table()
         for _ in range(options.rounds)
     ]
-    time_job("upsert", table, [lambda rows=rows: table.upsert_rows(rows, data_set.key) for rows in corrections])
+    time_job("upsert", table, [functools.partial(table.upsert_rows, rows, data_set.key) for rows in corrections])
     for name, read_changes in table.list_change_readers(data_set.key).items():
         time_job(name, table, options.rounds * [read_changes])
-    remaining = table.run_query(f"SELECT count(*) FROM t WHERE NOT ({data_set.deleted_rows})")[0][0].as_py()
     time_job("delete", table, [lambda: table.delete_rows(data_set.deleted_rows)])
-    expected = connection.sql(f"SELECT count(*) FROM '{directory}/*.parquet' WHERE NOT ({data_set.deleted_rows})")
-    return bool(expected.fetchall() == [(remaining,)] == [(table.run_query("SELECT count(*) FROM t")[0][0].as_py(),)])
+    expected = reference.sql(f"SELECT count(*) FROM t WHERE NOT ({data_set.deleted_rows})").fetchall()
+    return is_right and expected == [(table.run_query("SELECT count(*) FROM t")[0][0].as_py(),)]
 
 
 if __name__ == "__main__":

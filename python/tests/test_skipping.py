@@ -4,6 +4,7 @@ import asyncio
 import datetime as dt
 import math
 import random
+import uuid
 from collections.abc import Iterator
 from decimal import Decimal
 
@@ -25,6 +26,7 @@ VALUES: dict[str, tuple[pa.DataType, list[object]]] = {
     "amount": (pa.decimal128(12, 2), [Decimal(text) for text in ("-1.25", "0", "0.10", "1", "1.01", "2", "3", "99")]),
     "unsigned": (pa.uint64(), [0, 1, 2, 2**63 - 1, 2**63, 2**64 - 2, 2**64 - 1, None]),
     "text": (pa.string(), ["", "10", "B", "a", "z" * 32, "z" * 40 + "a", "z" * 40 + "b", "\u00e9"]),
+    "token": (pa.uuid(), [uuid.UUID(int=n) for n in (0, 1, 2**63, 2**64, 2**127 - 1, 2**127, 2**128 - 2, 2**128 - 1)]),
     "day": (pa.date32(), [dt.date(year, 1, 1) for year in (1, 1969, 1970, 2026, 2027, 2028, 2029, 9999)]),
     "instant": (
         pa.timestamp("us", "UTC"),
@@ -49,7 +51,9 @@ def orders(cluster: LocalCluster) -> Iterator[varve.Database]:
                 "payload": pa.array([generator.randbytes(60) for _ in ids]),
             }
             for name, (data_type, values) in VALUES.items():
-                columns[name] = pa.array([values[min(block + n % 2, BLOCK_COUNT - 1)] for n in ids], data_type)
+                selected = (values[min(block + n % 2, BLOCK_COUNT - 1)] for n in ids)
+                stored = [value.bytes if isinstance(value, uuid.UUID) else value for value in selected]
+                columns[name] = pa.array(stored, data_type)
             database.get_table("orders").append(pa.table(columns))
             if block == BLOCK_COUNT // 2:
                 cluster.run_command("table", "widen-column", "skipping", "orders", "id=BIGINT")
@@ -89,6 +93,7 @@ def page_row_counts(monkeypatch: pytest.MonkeyPatch) -> list[int]:
         ),
         ("WITH c AS (FROM orders WHERE ts < '2026-11-01 12:00') SELECT count(*), sum(amount) FROM c", [], 1, 1),
         ("SELECT text, sum(amount) FROM orders JOIN range(9) r(id) USING (id) WHERE id < 5 GROUP BY 1", [], 2, 1),
+        ("FROM orders WHERE token = ?", [uuid.UUID(int=2**127)], 1000, 2),
         ("SELECT max(ts) FROM orders", [], 1, 1),
         ("FROM orders ORDER BY ts DESC LIMIT 20", [], 20, 1),
         ("FROM orders WHERE unsigned > 1 AND text <> 'a' ORDER BY ts DESC LIMIT 20", [], 20, 2),
@@ -161,7 +166,8 @@ def test_skipping_changes_no_answer(orders: varve.Database) -> None:
     for _ in range(120):
         name = generator.choice(list(VALUES))
         first, second = generator.choices([value for value in VALUES[name][1] if value is not None], k=2)
-        cast = {"text": " COLLATE NOCASE", "day": "::TIMESTAMPTZ", "instant": "::DATE"}.get(name, "::FLOAT")
+        casts = {"text": " COLLATE NOCASE", "day": "::TIMESTAMPTZ", "instant": "::DATE", "token": "::VARCHAR::UUID"}
+        cast = casts.get(name, "::FLOAT")
         operand = generator.choice([name, name, name + cast])
         clauses: list[tuple[str, list[object]]] = [
             (f"WHERE {operand} {generator.choice(['=', '<', '<=', '>', '>='])} ?", [first]),

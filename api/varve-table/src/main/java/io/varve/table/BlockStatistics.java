@@ -8,7 +8,9 @@ import io.varve.protocol.BlockHeader;
 import io.varve.protocol.Limits;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,10 @@ record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
         ByteBuffer metadata = ByteBuffer.allocate(MAX_METADATA_BYTES)
                 .putInt(BlockHeader.MARKER)
                 .putInt(block.getRowCount());
-        for (ArrowArray array : block.getColumns().values()) {
+        // The bounds of UUIDs come last, for removeUuidBounds.
+        List<ArrowArray> arrays = new ArrayList<>(block.getColumns().values());
+        arrays.sort(Comparator.comparing(array -> UuidKeys.isUuid(array.getType())));
+        for (ArrowArray array : arrays) {
             if (metadata.remaining() < MAX_ENTRY_BYTES) {
                 break;
             }
@@ -37,6 +42,19 @@ record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
             }
         }
         return Arrays.copyOf(metadata.array(), metadata.position());
+    }
+
+    /** Returns the {@code metadata} of {@link #computeMetadata} as releases before 0.5.0 computed it. */
+    static byte[] removeUuidBounds(byte[] metadata) {
+        ByteBuffer input = ByteBuffer.wrap(metadata).position(BlockHeader.BYTES);
+        while (input.hasRemaining()) {
+            int start = input.position();
+            List<byte[]> entry = List.of(readBytes(input), readBytes(input), readBytes(input));
+            if (UuidKeys.isKey(entry.get(1))) {
+                return Arrays.copyOf(metadata, start);
+            }
+        }
+        return metadata;
     }
 
     static boolean hasHeader(ByteBuffer metadata) {

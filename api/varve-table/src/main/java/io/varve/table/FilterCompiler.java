@@ -81,6 +81,13 @@ record FilterCompiler(TableSnapshot table, LongAdder scannedBytes) {
 
     /** Selects the rows within any of {@code ranges} of one column. A block has at most one of that column's stored names. */
     private KeyFilter compileRanges(List<ColumnRange> ranges) {
+        Column column = table.getSchema().getColumn(ranges.get(0).column());
+        if (UuidKeys.isUuid(column.type().getArrowType())) {
+            List<List<byte[]>> keys = new ArrayList<>(Lists.transform(ranges, UuidKeys::encodeRange));
+            keys.add(UuidKeys.getTextRange());
+            return mergeRanges(
+                    table.mapToStoredColumns(TableSchema.of(column)).get(0).name(), keys);
+        }
         Map<String, List<List<byte[]>>> keysByName = new TreeMap<>();
         for (ColumnRange range : ranges) {
             WorkMeter.recordWork(0);

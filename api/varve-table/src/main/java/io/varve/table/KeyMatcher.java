@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Evaluates a {@link KeyFilter} on the bounds of a block, or on its rows. Where it lacks keys, any row may match. */
@@ -136,7 +137,13 @@ sealed interface KeyMatcher {
 
         @Override
         public boolean isSelective() {
-            return Arrays.deepEquals(lowerKeys.toArray(), upperKeys.toArray());
+            int start = !upperKeys.isEmpty()
+                            && Arrays.equals(
+                                    upperKeys.get(0), UuidKeys.getTextRange().get(1))
+                    ? 1
+                    : 0;
+            return IntStream.range(start, lowerKeys.size())
+                    .allMatch(index -> Arrays.equals(lowerKeys.get(index), upperKeys.get(index)));
         }
 
         @Override

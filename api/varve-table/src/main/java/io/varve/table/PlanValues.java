@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,8 @@ final class PlanValues {
         NUMBER,
         TIME,
         TEXT,
+        /** As the signed number of 128 bits that DuckDB stores, whose highest bit is inverted. */
+        UUID,
         OTHER
     }
 
@@ -64,6 +67,9 @@ final class PlanValues {
         }
         if (TIME_UNIT_SECONDS.containsKey(name)) {
             return Domain.TIME;
+        }
+        if (name.equals("UUID")) {
+            return Domain.UUID;
         }
         // A collation or the alias JSON is in the type's info.
         return name.equals("VARCHAR") && !getType(expression).hasNonNull("type_info") ? Domain.TEXT : Domain.OTHER;
@@ -93,6 +99,7 @@ final class PlanValues {
             case NUMBER ->
                 isFloatingPoint(constant) ? parseFloatingPoint(constant, value) : parseExactNumber(constant, value);
             case TIME -> parseTime(getTypeName(constant), value);
+            case UUID -> value.has("upper") ? parseExactNumber(constant, value) : null;
             case OTHER -> null;
         };
     }
@@ -102,6 +109,11 @@ final class PlanValues {
         ArrowType type = array.getType();
         if (type instanceof ArrowType.Utf8) {
             return new String(array.getBytes(row), UTF_8);
+        }
+        if (UuidKeys.isUuid(type)) {
+            byte[] bytes = array.getBytes(row);
+            bytes[0] ^= Byte.MIN_VALUE;
+            return new BigDecimal(new BigInteger(bytes));
         }
         if (!(type instanceof ArrowType.Int
                 || type instanceof ArrowType.Decimal
@@ -140,6 +152,10 @@ final class PlanValues {
 
     /** Returns {@code value} as the bound of a {@link ColumnRange}. */
     static @Nullable Object toBound(@Nullable Object value, Domain domain) {
+        if (domain == Domain.UUID && value instanceof BigDecimal number) {
+            BigInteger bits = number.toBigInteger();
+            return new UUID(bits.shiftRight(Long.SIZE).longValue() ^ Long.MIN_VALUE, bits.longValue());
+        }
         if (domain != Domain.TIME || !(value instanceof BigDecimal time)) {
             return value;
         }

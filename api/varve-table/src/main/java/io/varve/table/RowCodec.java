@@ -73,6 +73,14 @@ public final class RowCodec {
         });
     }
 
+    /** Returns {@code block} of {@link #encodeRows} as releases before 0.5.0 encoded it, without bounds for UUIDs. */
+    public static NewBlock removeUuidBounds(NewBlock block) {
+        return block.toBuilder()
+                .setMetadata(ByteString.copyFrom(
+                        BlockStatistics.removeUuidBounds(block.getMetadata().toByteArray())))
+                .build();
+    }
+
     /** Returns the metadata that results from {@code change}. */
     public static ByteString changeSchema(ChangeSchema change) {
         return runWithAllocator(0, allocator -> {

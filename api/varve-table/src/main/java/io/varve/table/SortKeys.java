@@ -89,6 +89,9 @@ final class SortKeys {
         if (array.getType() instanceof ArrowType.Utf8) {
             return computeStringBounds(array);
         }
+        if (UuidKeys.isUuid(array.getType())) {
+            return UuidKeys.computeBounds(array);
+        }
         IntToLongFunction reader = createKeyReader(array);
         if (reader == null) {
             return List.of();
@@ -136,6 +139,14 @@ final class SortKeys {
                 int index = findFirstIndex(
                         upperKeys.size(), range -> compareKeys(data, start, end, upperKeys.get(range)) <= 0);
                 return index < lowerKeys.size() && compareKeys(data, start, end, lowerKeys.get(index)) >= 0;
+            };
+        }
+        if (UuidKeys.isUuid(array.getType())) {
+            return row -> {
+                byte[] key = UuidKeys.encodeValue(array, row);
+                int index = findFirstIndex(
+                        upperKeys.size(), range -> compareKeys(key, 0, key.length, upperKeys.get(range)) <= 0);
+                return index < lowerKeys.size() && compareKeys(key, 0, key.length, lowerKeys.get(index)) >= 0;
             };
         }
         IntToLongFunction reader = createKeyReader(array);

@@ -38,6 +38,13 @@ final class UpsertWorkload extends Workload {
             description = "Length of the concurrent phase, or 0s to omit it. Default: 20s.")
     private Duration contention = Duration.ofSeconds(20);
 
+    @Option(
+            names = "--checkpoint-delay",
+            paramLabel = "TIME",
+            description =
+                    "The wait before each count of the written bytes. A shorter one misses a checkpoint's. Default: 32s.")
+    private Duration checkpointDelay = Duration.ofSeconds(32);
+
     @Override
     Duration getDefaultDuration() {
         return Duration.ofSeconds(1);
@@ -57,7 +64,7 @@ final class UpsertWorkload extends Workload {
         return LoadRun.runLoad(
                 options,
                 spec,
-                new UpsertScenario(spec, data, rowCount, upsertCount, contention, getProgressWriter()),
+                new UpsertScenario(spec, data, rowCount, upsertCount, contention, checkpointDelay, getProgressWriter()),
                 getProgressWriter());
     }
 }

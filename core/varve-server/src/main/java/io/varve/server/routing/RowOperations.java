@@ -2,6 +2,7 @@ package io.varve.server.routing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.MemoryPool.Stage;
@@ -166,7 +167,11 @@ record RowOperations(FlowControl flowControl) {
         TableChange.Builder change = commit.getChangesBuilder(0);
         EncodedRows encoded = RowCodec.encodeRows(
                 change.getExpectedMetadata(), request.getCommitRows().getRows());
-        change.addAllAddedBlocks(encoded.getBlocksList());
+        // Without a summary, the leader compares the blocks' metadata with that of an earlier release's commit.
+        change.addAllAddedBlocks(
+                request.getJob().hasSummary()
+                        ? encoded.getBlocksList()
+                        : Lists.transform(encoded.getBlocksList(), RowCodec::removeUuidBounds));
         if (change.getExpectedMetadata().isEmpty()) {
             change.setExpectedMetadata(ByteString.EMPTY).setMetadata(encoded.getNewTableMetadata());
         }

@@ -51,9 +51,6 @@ public final class UpsertScenario implements Scenario {
     private static final int APPENDED_ROW_COUNT = 100;
     private static final Duration COMPACTION_DELAY = Duration.ofSeconds(2);
 
-    /** Within this time, a checkpoint writes the packs and the index files of all earlier commits. */
-    private static final Duration CHECKPOINT_DELAY = Duration.ofSeconds(32);
-
     private record Write(long version, long revision) {}
 
     private final LoadSpec spec;
@@ -61,6 +58,10 @@ public final class UpsertScenario implements Scenario {
     private final int rowCount;
     private final int upsertCount;
     private final Duration contention;
+
+    /** Within this time, a checkpoint writes the packs and the index files of all earlier commits. */
+    private final Duration checkpointDelay;
+
     private final PrintWriter progress;
     private final Report report = new Report();
     private final AtomicLong nextRevision = new AtomicLong(1);
@@ -68,12 +69,19 @@ public final class UpsertScenario implements Scenario {
     private final Map<Long, Write> lastWrites = new ConcurrentHashMap<>();
 
     public UpsertScenario(
-            LoadSpec spec, DataSet data, int rowCount, int upsertCount, Duration contention, PrintWriter progress) {
+            LoadSpec spec,
+            DataSet data,
+            int rowCount,
+            int upsertCount,
+            Duration contention,
+            Duration checkpointDelay,
+            PrintWriter progress) {
         this.spec = spec;
         this.data = data;
         this.rowCount = rowCount;
         this.upsertCount = upsertCount;
         this.contention = contention;
+        this.checkpointDelay = checkpointDelay;
         this.progress = progress;
     }
 
@@ -172,8 +180,8 @@ public final class UpsertScenario implements Scenario {
                 .orElseThrow();
     }
 
-    private static long countWrittenBytes(SimulatorControl store) {
-        sleepUninterruptibly(CHECKPOINT_DELAY);
+    private long countWrittenBytes(SimulatorControl store) {
+        sleepUninterruptibly(checkpointDelay);
         return store.getCounters().requests().stream()
                 .filter(row -> row.operation() == Operation.PUT)
                 .mapToLong(Counters.Row::byteCount)

@@ -112,6 +112,10 @@ final class FilterFinder {
         if (first instanceof String text) {
             return Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) second).getBytes(UTF_8));
         }
+        if (first instanceof UUID) {
+            // Its own order is that of signed halves.
+            return first.toString().compareTo(second.toString());
+        }
         return first instanceof Instant time
                 ? time.compareTo((Instant) second)
                 : ((BigDecimal) first).compareTo((BigDecimal) second);

@@ -105,6 +105,10 @@ class SkippingDifferentialTest {
             "chr(65535)",
             "chr(1114111)");
     private static final List<String> TEXT_OPERANDS = List.of("lower(x)", "x COLLATE NOCASE", "x::VARCHAR");
+    private static final List<String> UUIDS = Stream.of("00000000", "00000001", "7fffffff", "80000000", "FFFFFFFF")
+            .flatMap(start -> Stream.of("0000", "7fff", "8000")
+                    .map(middle -> "'%s-0000-0000-%s-000000000000'".formatted(start, middle)))
+            .toList();
     private static final List<String> OTHERS = List.of(
             "'true'",
             "'0'",
@@ -151,7 +155,7 @@ class SkippingDifferentialTest {
                 "TIMESTAMP WITH TIME ZONE | TIMESTAMP WITH TIME ZONE | true",
                 "BOOLEAN | BOOLEAN | false",
                 "ENUM('b', 'a') | ENUM('b', 'a') | false",
-                "UUID | UUID | false",
+                "UUID | UUID | true",
                 "TIME | TIME | false",
                 "INTERVAL | INTERVAL | false",
                 "JSON | JSON | false",
@@ -162,9 +166,10 @@ class SkippingDifferentialTest {
         random.setSeed(SEED + (firstType + lastType).hashCode());
         boolean isTime = lastType.matches("DATE|TIMESTAMP.*");
         boolean isNumber = lastType.matches(".*INT|FLOAT|DOUBLE|DECIMAL.*");
-        values = isTime ? TIMES : isNumber ? NUMBERS : hasBounds ? TEXTS : OTHERS;
-        operands =
-                isTime ? TIME_OPERANDS : isNumber ? NUMBER_OPERANDS : hasBounds ? TEXT_OPERANDS : List.of("x::VARCHAR");
+        values = isTime ? TIMES : isNumber ? NUMBERS : lastType.equals("UUID") ? UUIDS : hasBounds ? TEXTS : OTHERS;
+        operands = isTime
+                ? TIME_OPERANDS
+                : isNumber ? NUMBER_OPERANDS : values.equals(TEXTS) ? TEXT_OPERANDS : List.of("x::VARCHAR");
         Snapshot snapshot = createTable(new ColumnType(firstType), new ColumnType(lastType));
         TableSnapshot table = TableSnapshot.open(snapshot, "t");
         reference.createView("blocks", table.getSchema(), RowSource.ofBlocks(table.scanBlocks(List.of())), 0);
