@@ -50,9 +50,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Presents databases as schemas and typed tables as tables, and accepts what a scan can use to skip blocks. */
 final class VarveMetadata implements ConnectorMetadata {
-    /** Listing the tables of all schemas opens each database, so it is refused for more than these. */
-    static final int MAX_LISTED_DATABASE_COUNT = 100;
-
     /** An estimate lists at most this many splits. Beyond them, a table is too large to broadcast in any case. */
     private static final int MAX_ESTIMATED_SPLIT_COUNT = 16;
 
@@ -61,6 +58,7 @@ final class VarveMetadata implements ConnectorMetadata {
 
     private final VarveTransaction transaction;
     private final TypeMapper types;
+    private final ListingLimit listingLimit = new ListingLimit();
     private final Map<VarveTableHandle, TableStatistics> statistics = new ConcurrentHashMap<>();
 
     VarveMetadata(VarveTransaction transaction, TypeMapper types) {
@@ -70,8 +68,15 @@ final class VarveMetadata implements ConnectorMetadata {
 
     @Override
     public List<String> listSchemaNames(ConnectorSession session) {
+        listingLimit.recordListing(session);
         return convertErrors(() -> List.copyOf(
                 transaction.getDatabaseNames(session).listDatabases().getNames()));
+    }
+
+    @Override
+    public boolean schemaExists(ConnectorSession session, String schema) {
+        return convertErrors(
+                () -> transaction.getDatabaseNames(session).findDatabase(schema).isPresent());
     }
 
     @Override
@@ -265,15 +270,12 @@ final class VarveMetadata implements ConnectorMetadata {
     private List<String> selectDatabases(ConnectorSession session, Optional<String> schema) {
         DatabaseNames names = transaction.getDatabaseNames(session);
         if (schema.isPresent()) {
+            listingLimit.recordOpening(session, Set.of(schema.get()));
             return names.findDatabase(schema.get()).stream().toList();
         }
         LowerCaseIndex<String> databases = names.listDatabases();
-        if (databases.getNames().size() > MAX_LISTED_DATABASE_COUNT) {
-            throw new TrinoException(
-                    StandardErrorCode.QUERY_REJECTED,
-                    "Listing the tables of all schemas would open %d databases; the limit is %d. Name the schemas, as in table_schema = 'acme'"
-                            .formatted(databases.getNames().size(), MAX_LISTED_DATABASE_COUNT));
-        }
+        listingLimit.recordListing(session);
+        listingLimit.recordOpening(session, databases.getNames());
         return databases.getNames().stream()
                 .flatMap(name -> databases.findUniqueValue(name).stream())
                 .toList();
@@ -289,7 +291,7 @@ final class VarveMetadata implements ConnectorMetadata {
     }
 
     private TableSchema getSchema(ConnectorSession session, VarveTableHandle table) {
-        return convertErrors(() -> transaction.getTable(session, table).getSchema());
+        return transaction.getTable(session, table).getSchema();
     }
 
     private List<ColumnMetadata> describeColumns(TableSchema schema) {

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.TableNotFoundException;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
@@ -76,14 +78,14 @@ final class VarveTransaction implements AutoCloseable {
                 () -> new LowerCaseIndex<>(snapshot.listTables(), TableInfo::getName));
     }
 
-    /** Opens the table of a handle that this transaction returned. It sends no request. */
+    /** Sends requests only if another token resolved {@code handle}, as that of the catalog does within a view of another user. */
     TableSnapshot getTable(ConnectorSession session, VarveTableHandle handle) {
-        Snapshot snapshot = requireNonNull(snapshots.get(selectVersion(session, handle.database(), handle.version())));
-        return new TableSnapshot(
-                snapshot,
-                listTables(session, snapshot)
+        return VarveErrorCode.convertErrors(() -> findSnapshot(
+                        session, handle.database(), new VersionSelector.ByNumber(handle.version()))
+                .flatMap(snapshot -> listTables(session, snapshot)
                         .findValue(handle.table().toLowerCase(Locale.ENGLISH))
-                        .orElseThrow());
+                        .map(table -> new TableSnapshot(snapshot, table)))
+                .orElseThrow(() -> new TableNotFoundException(new SchemaTableName(handle.database(), handle.table()))));
     }
 
     void holdVersion(ConnectorSession session, VarveTableHandle table) {

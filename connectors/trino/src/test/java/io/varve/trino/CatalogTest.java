@@ -132,17 +132,37 @@ class CatalogTest extends TrinoTestBase {
     }
 
     @Test
+    void queryThatNamesItsSchemasMayReadMoreThanAListing() throws SQLException {
+        List<String> scans = new ArrayList<>();
+        for (int index = 0; index <= ListingLimit.MAX_DATABASE_COUNT; index++) {
+            Database tenant = createDatabase(database.getName() + "_" + index);
+            new Table(tenant, "t").create(TableSchema.of(new Column("id", ColumnType.BIGINT)), WriteOptions.DEFAULT);
+            scans.add("SELECT id FROM " + tenant.getName() + ".t");
+        }
+
+        assertThat(queryColumn(connection, "SELECT count(id) FROM (" + String.join(" UNION ALL ", scans) + ")"))
+                .containsExactly(0L);
+    }
+
+    @Test
     void tablesOfManySchemasAreListedOnlyByName() throws IOException, SQLException {
         importRows(database, "t", "SELECT 1 AS id, 'a' AS name");
-        IntStream.range(0, VarveMetadata.MAX_LISTED_DATABASE_COUNT)
+        IntStream.range(0, ListingLimit.MAX_DATABASE_COUNT)
                 .mapToObj(index -> client.createDatabaseAsync(database.getName() + "-" + index))
                 .toList()
                 .forEach(CompletableFuture::join);
 
         assertThat(queryColumn(connection, "SHOW SCHEMAS LIKE '" + database.getName() + "%'"))
-                .hasSize(VarveMetadata.MAX_LISTED_DATABASE_COUNT + 1);
-        for (String table : List.of("information_schema.tables", "information_schema.columns")) {
-            assertThatThrownBy(() -> queryTrino("SELECT * FROM " + table)).hasMessageContaining("the limit is 100");
+                .hasSize(ListingLimit.MAX_DATABASE_COUNT + 1);
+        for (String source : List.of(
+                "information_schema.tables",
+                "information_schema.columns",
+                "information_schema.columns LIMIT 1000000",
+                "information_schema.columns WHERE table_name = 't'",
+                "system.jdbc.columns WHERE table_cat = 'varve' AND table_name = 'absent'",
+                "system.jdbc.columns WHERE table_cat = 'varve' AND table_name LIKE 't%'")) {
+            assertThatThrownBy(() -> queryTrino("SELECT * FROM " + source), "%s", source)
+                    .hasMessageContaining("at most 100 databases");
         }
         // BI tools call this.
         DatabaseMetaData metadata = connection.getMetaData();

@@ -56,6 +56,24 @@ class VersionsTest extends TrinoTestBase {
     }
 
     @Test
+    void oldBlocksHaveTheWidenedNestedTypes() throws IOException, SQLException {
+        Table table = new Table(database, "t");
+        importRows(database, "t", """
+                SELECT id, if(id = 3, NULL, {'a': id::INTEGER}) AS part, if(id = 4, NULL, [id, NULL]::INTEGER[2]) AS pair,
+                    'z'::ENUM('z', 'a') AS label, []::SMALLINT[] AS empty
+                FROM range(200) AS ids(id)""");
+        table.widenColumn(
+                "part",
+                new ColumnType("STRUCT(a BIGINT, b BOOLEAN, c VARCHAR[], d DECIMAL(9,2))"),
+                WriteOptions.DEFAULT);
+        table.widenColumn("pair", new ColumnType("HUGEINT[]"), WriteOptions.DEFAULT);
+        table.widenColumn("label", ColumnType.VARCHAR, WriteOptions.DEFAULT);
+        table.widenColumn("empty", new ColumnType("DOUBLE[]"), WriteOptions.DEFAULT);
+
+        assertSameRows("SELECT * FROM t ORDER BY id");
+    }
+
+    @Test
     void clauseSelectsAVersionByNumberTagOrTime() throws IOException, SQLException {
         importRows(database, "t", "SELECT 1 AS first");
         Snapshot first = database.getSnapshot();
