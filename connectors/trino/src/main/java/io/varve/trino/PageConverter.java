@@ -57,11 +57,11 @@ final class PageConverter {
         Function<RowSelection, Block> converter;
         if (column.isEmpty()) {
             converter = rows -> RunLengthEncodedBlock.create(mappings.get(index).trinoType(), null, rows.getRowCount());
-        } else if (column.get().codes() instanceof int[] codes) {
+        } else if (column.get().codes() != null) {
+            IntBuffer codes = IntBuffer.wrap(column.get().codes());
             ArrowArray entries = column.get().values();
             Block dictionary = convertArray(index, entries, RowSelection.ofAllRows(entries.length()));
-            converter = rows ->
-                    DictionaryBlock.create(rows.getRowCount(), dictionary, rows.readInts(IntBuffer.wrap(codes)));
+            converter = rows -> DictionaryBlock.create(rows.getRowCount(), dictionary, rows.readInts(codes));
         } else {
             converter = rows -> convertArray(index, column.get().values(), rows);
         }
