@@ -128,6 +128,7 @@ class MachineCommandTest {
         waitForState(2, "loading");
         machines.get(2).kill();
         waitForField(1, "store_put_p99_ms");
+        waitForField(1, "commit_p99_ms");
         killMachines();
 
         Report merged = mergeReports(1, "--max-p99-ratio=100000", 0, 1, 2);

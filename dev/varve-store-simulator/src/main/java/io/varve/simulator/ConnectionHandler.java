@@ -30,6 +30,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private final RequestScheduler scheduler;
     private final ControlEndpoint controlEndpoint;
 
+    /** Whether the simulator has too many connections to keep this one. */
+    private final boolean isRefused;
+
     private boolean isResponsePending;
     private boolean keepAlive = true;
     private long startNanos;
@@ -45,7 +48,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
             ScheduledExecutorService timer,
             SlabAllocator allocator,
             RequestScheduler scheduler,
-            ControlEndpoint controlEndpoint) {
+            ControlEndpoint controlEndpoint,
+            boolean isRefused) {
+        this.isRefused = isRefused;
         this.channel = channel;
         this.timer = timer;
         this.allocator = allocator;
@@ -137,6 +142,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
             new Response(100).writeTo(channel, true);
         }
         head = new RequestHead(request);
+        if (isRefused && !isControlRequest(head)) {
+            keepAlive = false;
+            throw new S3Exception(503, "SlowDown", "The simulator has too many open connections");
+        }
         if (head.getMethod().equals("PUT") && !head.getKey().isEmpty() && !isControlRequest(head)) {
             upload = new Upload(head, allocator);
         }

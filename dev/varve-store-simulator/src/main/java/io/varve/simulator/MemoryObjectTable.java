@@ -1,16 +1,34 @@
 package io.varve.simulator;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each body in the slabs that received it. Requests run on the calling thread, under a lock striped by key. */
 final class MemoryObjectTable extends ObjectTable {
+    private static final Set<KeyClass> DEDUPLICATED_CLASSES = EnumSet.of(KeyClass.LOG, KeyClass.PACK, KeyClass.DATA);
+
     private final Object[] locks = Stream.generate(Object::new).limit(4_096).toArray();
     private final BodySampling sampling;
 
-    MemoryObjectTable(BodySampling sampling) {
+    private final boolean deduplicatesBodies;
+
+    /** Confined to the thread of {@link #deduplicator}. */
+    private final ChunkDictionary dictionary = new ChunkDictionary();
+
+    private final ExecutorService deduplicator =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("simulator-deduplicator", true));
+
+    MemoryObjectTable(BodySampling sampling, boolean deduplicatesBodies) {
+        this.deduplicatesBodies = deduplicatesBodies;
         this.sampling = sampling;
     }
 
@@ -36,17 +54,26 @@ final class MemoryObjectTable extends ObjectTable {
         setEntry(path, object);
         if (sampling.discardsBody(path, contentHash)) {
             CompletableFuture.delayedExecutor(sampling.delay().toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-                    .execute(() -> discardBody(path, object));
+                    .execute(() -> replaceBody(path, object, () -> new DiscardedBody(body)));
+        } else if (deduplicatesBodies
+                && body.getSize() >= SlabAllocator.PAGE_BYTES
+                && DEDUPLICATED_CLASSES.contains(KeyClass.classifyKey(path))) {
+            ByteBuf content = body.readRange(0, body.getSize());
+            deduplicator.execute(() -> {
+                Body deduplicated = dictionary.deduplicateBody(content);
+                content.release();
+                replaceBody(path, object, () -> deduplicated);
+            });
         }
     }
 
-    private void discardBody(String path, StoredObject object) {
+    private void replaceBody(String path, StoredObject object, Supplier<Body> newBody) {
         synchronized (getPathLock(path)) {
             if (object.equals(getObject(path))) {
-                Body discarded = new DiscardedBody(object.body());
                 setEntry(
                         path,
-                        new StoredObject(discarded, object.contentHash(), object.modifiedMillis(), object.checksum()));
+                        new StoredObject(
+                                newBody.get(), object.contentHash(), object.modifiedMillis(), object.checksum()));
             }
         }
     }
@@ -69,5 +96,6 @@ final class MemoryObjectTable extends ObjectTable {
     @Override
     public void close() {
         // The garbage collector frees the slabs together with their allocator.
+        deduplicator.shutdownNow();
     }
 }

@@ -1,6 +1,8 @@
 package io.varve.simulator;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.util.internal.PlatformDependent;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -24,6 +26,8 @@ public final class SimulatorConfig {
     long memoryLimitMib = MAX_MEMORY_LIMIT_MIB;
     long preallocateMib;
     BodySampling bodySampling = BodySampling.KEEP_ALL;
+    boolean deduplicatesBodies;
+    long maxConnectionCount = findMaxConnectionCount();
 
     public SimulatorConfig listenAddress(InetSocketAddress listenAddress) {
         this.listenAddress = listenAddress;
@@ -68,10 +72,31 @@ public final class SimulatorConfig {
         return this;
     }
 
+    /**
+     * Keeps the repeated parts of segments and block objects once, on the heap. Precompressed blocks then need a twentieth of the
+     * memory. It is off by default, because other content would only move to the heap (journal/many-machines.md).
+     */
+    public SimulatorConfig deduplicateBodies(boolean deduplicatesBodies) {
+        this.deduplicatesBodies = deduplicatesBodies;
+        return this;
+    }
+
+    /** A connection beyond this count gets {@code SlowDown}, and is closed. The default is 80% of the file descriptor limit. */
+    public SimulatorConfig maxConnectionCount(long maxConnectionCount) {
+        this.maxConnectionCount = maxConnectionCount;
+        return this;
+    }
+
     /** Touches this much memory before the simulator starts, so that doing so takes no CPU time from a benchmark. */
     public SimulatorConfig preallocateMib(long preallocateMib) {
         Arguments.checkRange("The preallocated size in MiB", preallocateMib, 0, memoryLimitMib);
         this.preallocateMib = preallocateMib;
         return this;
+    }
+
+    private static long findMaxConnectionCount() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount() / 5 * 4
+                : Long.MAX_VALUE;
     }
 }

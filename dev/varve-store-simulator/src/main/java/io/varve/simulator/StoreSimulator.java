@@ -72,14 +72,15 @@ public final class StoreSimulator implements AutoCloseable {
      * @throws UncheckedIOException if the directory cannot be opened or the address cannot be bound
      */
     public static StoreSimulator start(SimulatorConfig config) {
-        if (config.directory != null && config.bodySampling.interval() > 1) {
-            throw new IllegalArgumentException("--body-sample-interval applies to memory mode, and excludes --dir");
+        if (config.directory != null && (config.bodySampling.interval() > 1 || config.deduplicatesBodies)) {
+            throw new IllegalArgumentException(
+                    "Each of --body-sample-interval and --deduplicate applies to memory mode, and excludes --dir");
         }
         try {
             StoreSimulator simulator = new StoreSimulator(
                     config,
                     config.directory == null
-                            ? new MemoryObjectTable(config.bodySampling)
+                            ? new MemoryObjectTable(config.bodySampling, config.deduplicatesBodies)
                             : new DiskObjectTable(config.directory, DiskObjectTable.DEFAULT_FILE_BYTES));
             Throwable failure = simulator.binding.cause();
             if (failure != null) {
@@ -118,15 +119,19 @@ public final class StoreSimulator implements AutoCloseable {
         RequestScheduler scheduler = new RequestScheduler(table, faultInjector, counters);
         ControlEndpoint controlEndpoint = new ControlEndpoint(table, faultInjector, counters);
         AtomicInteger connectionCount = new AtomicInteger();
+        AtomicInteger openCount = new AtomicInteger();
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 ScheduledExecutorService timer =
                         timers.get(Math.floorMod(connectionCount.getAndIncrement(), timers.size()));
+                boolean isRefused = openCount.incrementAndGet() > config.maxConnectionCount;
+                channel.closeFuture().addListener(unused -> openCount.decrementAndGet());
                 channel.pipeline()
                         .addLast(new IdleStateHandler(0, 0, Imperfections.IDLE_TIMEOUT_SECONDS))
                         .addLast(new HttpServerCodec(MAX_HEADER_BYTES, MAX_HEADER_BYTES, MAX_READ_BYTES))
-                        .addLast(new ConnectionHandler(channel, timer, allocator, scheduler, controlEndpoint));
+                        .addLast(new ConnectionHandler(
+                                channel, timer, allocator, scheduler, controlEndpoint, isRefused));
             }
         };
     }

@@ -72,6 +72,9 @@ public final class StoreSimulatorCommand implements Callable<Integer> {
                     "Keeps the body of one in N block objects, and discards the others after 10 s. Default: ${DEFAULT-VALUE}.")
     int bodySampleInterval = 1;
 
+    @Option(names = "--deduplicate", description = "Keeps the repeated parts of segments and block objects once.")
+    boolean deduplicatesBodies;
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -108,6 +111,7 @@ public final class StoreSimulatorCommand implements Callable<Integer> {
                 .profile(LatencyProfile.parseName(profileName))
                 .latencyMultiplier(latencyMultiplier)
                 .bodySampling(new BodySampling(bodySampleInterval, BodySampling.DEFAULT_DELAY))
+                .deduplicateBodies(deduplicatesBodies)
                 .seed(seed);
         if (memoryLimitMib != null) {
             config.memoryLimitMib(memoryLimitMib);

@@ -37,7 +37,7 @@ class LatencyWindowTest {
             }
         };
         RequestScheduler scheduler = new RequestScheduler(
-                new MemoryObjectTable(BodySampling.KEEP_ALL),
+                new MemoryObjectTable(BodySampling.KEEP_ALL, /* deduplicatesBodies= */ false),
                 new FaultInjector(new LatencyModel(profile, 10_000), 1),
                 new CounterRecorder());
         List<Double> shares = new ArrayList<>();

@@ -39,6 +39,14 @@ class ProtocolTest extends SimulatorTestBase {
     }
 
     @Test
+    void connectionBeyondTheLimitGetsSlowDown() throws Exception {
+        restartSimulator(createConfig().maxConnectionCount(0));
+
+        assertError(putObject("key", "bytes"), 503, "SlowDown");
+        assertThat(simulator.getControl().getCounters().objectCount()).isZero();
+    }
+
+    @Test
     void enforcesConditionsByContentHash() throws Exception {
         assertError(putObject("k", "a", "If-Match: \"0\""), 404, "NoSuchKey");
         String etag = putObject("k", "a", "If-None-Match: *").headers().get("ETag");

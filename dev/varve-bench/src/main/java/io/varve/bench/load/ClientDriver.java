@@ -232,9 +232,16 @@ public final class ClientDriver implements Driver {
     }
 
     @Override
+    public void reportProgress(OperationLog log) {
+        if (tracer != null) {
+            tracer.writeProfile(log, /* isFinal= */ false);
+        }
+    }
+
+    @Override
     public Report finishRun(OperationLog log) {
         if (tracer != null) {
-            tracer.writeProfile(log);
+            tracer.writeProfile(log, /* isFinal= */ true);
         }
         clients.forEach(VarveClient::close);
         return new Report();

@@ -1,7 +1,6 @@
 package io.varve.bench.load;
 
 import com.google.common.primitives.Longs;
-import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.profile.CommitProfile;
 import io.varve.client.VarveException;
 import io.varve.client.VersionConflictException;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Times each commit of one worker at its call, at its transport and on the node, and writes a {@link CommitProfile}. Thread-safe. */
@@ -55,29 +55,40 @@ final class CommitTracer {
         finishedIndexes.set(commit.getIndex());
         boolean isConflict = error != null && Futures.unwrapCause(error) instanceof VersionConflictException;
         if (trace != null && !isConflict) {
-            profile.addCommit(trace.describeCommit(commit, error == null ? null : describeError(error)));
+            profile.addCommit(trace.describeCommit(commit, error == null ? null : describeError(error), error != null));
         }
     }
 
-    /** Adds the commits of {@code log} that never finished in the client, and writes the file. */
-    synchronized void writeProfile(OperationLog log) {
-        for (LoggedOperation commit : log) {
-            if (commit.isCommit() && !finishedIndexes.get(commit.getIndex())) {
-                String error = commit.getResult() == Result.FAILED ? "no memory in the worker" : "unanswered";
-                profile.addCommit(traces.getOrDefault(commit.getContentHash(), new Trace())
-                        .describeCommit(commit, error));
-            }
-        }
+    /** Replaces the file. A commit that still waits in the client counts at its age, or as an error if {@code isFinal}. */
+    void writeProfile(OperationLog log, boolean isFinal) {
         try {
-            profile.writeFile(file);
+            copyProfile(log, isFinal).writeFile(file);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write the profile " + file, e);
         }
     }
 
+    private synchronized CommitProfile copyProfile(OperationLog log, boolean isFinal) {
+        CommitProfile copy = new CommitProfile();
+        copy.addProfile(profile);
+        for (LoggedOperation commit : log) {
+            if (commit.isCommit() && !finishedIndexes.get(commit.getIndex())) {
+                Trace trace = traces.get(commit.getContentHash());
+                if (trace == null) {
+                    copy.addCommit(
+                            new Trace().describeCommit(commit, "error no memory in the worker", /* hasFailed= */ true));
+                } else {
+                    copy.addCommit(trace.describeCommit(commit, isFinal ? "error unanswered" : "pending", isFinal));
+                }
+            }
+        }
+        return copy;
+    }
+
     private static String describeError(Throwable error) {
         Throwable cause = Futures.unwrapCause(error);
-        return cause.getClass().getSimpleName() + (cause instanceof VarveException e ? " " + e.getCode() : "");
+        return "error " + cause.getClass().getSimpleName()
+                + (cause instanceof VarveException e ? " " + e.getCode() : "");
     }
 
     private static long readMicros() {
@@ -120,18 +131,17 @@ final class CommitTracer {
             }
         }
 
-        synchronized CommitProfile.Commit describeCommit(LoggedOperation commit, @Nullable String error) {
+        /** {@code outcome} is null for a success. */
+        synchronized CommitProfile.Commit describeCommit(
+                LoggedOperation commit, @Nullable String outcome, boolean hasFailed) {
             long endMicros = readMicros();
-            if (error != null) {
-                events.add("error " + error);
-            }
             return new CommitProfile.Commit(
                     (int) Math.floorDiv(commit.getScheduledMicros() - window.startMicros(), 1_000_000),
                     commit.getDatabaseIndex() == 0,
                     leader,
-                    error == null ? commit.getLatenessMicros() + endMicros - startMicros : -1,
-                    error == null && timing != null ? computeStages(commit, timing, endMicros) : null,
-                    List.copyOf(events));
+                    hasFailed ? -1 : commit.getLatenessMicros() + endMicros - startMicros,
+                    outcome == null && timing != null ? computeStages(commit, timing, endMicros) : null,
+                    Stream.concat(events.stream(), Stream.ofNullable(outcome)).toList());
         }
 
         /** Returns the times in the order of {@link io.varve.bench.profile.CommitStage}. */

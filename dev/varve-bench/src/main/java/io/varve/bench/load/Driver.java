@@ -33,6 +33,9 @@ public interface Driver {
         return 1;
     }
 
+    /** Is called now and then while the worker waits for its last replies, which can take a minute. */
+    default void reportProgress(OperationLog log) {}
+
     /** Stops the driver after the last reply, and returns any figures of its own. */
     Report finishRun(OperationLog log);
 }

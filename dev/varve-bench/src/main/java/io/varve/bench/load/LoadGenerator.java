@@ -6,6 +6,7 @@ import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.client.RejectedException;
 import io.varve.protocol.runtime.Futures;
 import java.lang.invoke.VarHandle;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -24,6 +25,7 @@ final class LoadGenerator {
     /** An estimate of the heap that a request in flight holds besides its block. */
     static final int REQUEST_OVERHEAD_BYTES = 1024;
 
+    private static final long FIRST_PROGRESS_DELAY_NANOS = 1_000_000_000;
     private static final int MAX_LOGGED_ERRORS = 10;
     private static final int MAX_COMMIT_DRAWS = 32;
     private static final long MAX_RECENT_AGE_MICROS = 2_000_000;
@@ -65,9 +67,16 @@ final class LoadGenerator {
                 .toList()
                 .forEach(CompletableFuture::join);
         senders.shutdown();
-        if (!Uninterruptibles.awaitUninterruptibly(unanswered, Worker.DRAIN_TIMEOUT)) {
-            System.err.println(unanswered.getCount() + " requests are unanswered after "
-                    + Worker.DRAIN_TIMEOUT.toSeconds() + " s");
+        long deadlineNanos = System.nanoTime() + Worker.DRAIN_TIMEOUT.toNanos();
+        for (long waitNanos = FIRST_PROGRESS_DELAY_NANOS;
+                !Uninterruptibles.awaitUninterruptibly(unanswered, Duration.ofNanos(waitNanos));
+                waitNanos = Math.min(2 * waitNanos, deadlineNanos - System.nanoTime())) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                System.err.println(unanswered.getCount() + " requests are unanswered after "
+                        + Worker.DRAIN_TIMEOUT.toSeconds() + " s");
+                return;
+            }
+            driver.reportProgress(log);
         }
     }
 

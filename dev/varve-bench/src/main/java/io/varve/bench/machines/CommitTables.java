@@ -54,6 +54,10 @@ final class CommitTables {
         }
     }
 
+    long countSuccessfulCommits() {
+        return total.sumWindow().countTimedCommits();
+    }
+
     Report toReport(int hostCount) {
         List<Report> leaders = describeMachines(total.getLeaders());
         List<Report> hosts = describeMachines(commitsByHost);

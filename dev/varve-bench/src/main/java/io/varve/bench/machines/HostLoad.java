@@ -206,15 +206,16 @@ final class HostLoad {
             ReferenceClock referenceClock = waitForWindowEnd(clock);
             // A partition can delay this, and the figures must not wait for it.
             MachineRun.startDaemon("draining", () -> coordinator.completePhase(Phase.DRAINING));
-            List<OperationLog> logs = workers.waitForResults().logs();
-            recordLoad(logs);
+            report.recordLogs(processes.getLogDirectory());
             Latencies puts =
                     new LoadSummary(referenceSpec, reference.waitForResults().logs()).getCommitLatencies();
             puts.writeFile(directory.resolve(MachineReport.STORE_PUT_HISTOGRAM));
+            report.putAll(puts.toReport("store_put"));
+            List<OperationLog> logs = workers.waitForResults().logs();
+            recordLoad(logs);
             List<Integer> exitCodes = node.getUnexpectedExitCodes();
-            report.putAll(puts.toReport("store_put")
-                    .put("node_exited", !exitCodes.isEmpty())
-                    .put("node_exit_codes", exitCodes.toString()));
+            report.putAll(
+                    new Report().put("node_exited", !exitCodes.isEmpty()).put("node_exit_codes", exitCodes.toString()));
             return new MeasuredLoad(logs, referenceClock);
         }
     }

@@ -188,7 +188,10 @@ public final class ReportMerger {
     private Report describeTime() {
         ClusterTables cluster = new ClusterTables(List.copyOf(reports.values()));
         Report settings = reports.firstEntry().getValue().getReport("settings");
-        double commitCount = sumField("acknowledged_count");
+        // A host that still waits for replies has only its profile.
+        boolean isComplete = streamValues("acknowledged_count").count() == (long) settings.getNumber("host_count");
+        double commitCount =
+                isComplete ? sumField("acknowledged_count") : (double) commitTables.countSuccessfulCommits();
         double seconds = settings.getNumber("duration_seconds");
         return new Report()
                 .put("node_cpu_us_per_commit", 1e3 * cluster.sumCounter("node_cpu_ms") / commitCount)

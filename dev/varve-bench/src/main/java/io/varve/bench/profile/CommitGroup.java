@@ -105,7 +105,7 @@ public final class CommitGroup {
         return stageMicros[stage.ordinal()] / 1e3 / timedCount;
     }
 
-    long countTimedCommits() {
+    public long countTimedCommits() {
         return timedCount;
     }
 }

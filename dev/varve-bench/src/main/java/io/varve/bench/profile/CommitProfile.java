@@ -8,12 +8,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +62,13 @@ public final class CommitProfile {
         }
     }
 
+    /** Replaces {@code file} atomically. */
     public void writeFile(Path file) throws IOException {
-        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(temporaryFile))) {
             JSON.writeValue(output, this);
         }
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     public void addCommit(Commit commit) {
@@ -110,7 +115,7 @@ public final class CommitProfile {
                 .put("commit_stages", describeStages())
                 .put(
                         "database_classes",
-                        databaseClasses.entrySet().stream()
+                        Stream.concat(Stream.of(Map.entry("all", sumWindow())), databaseClasses.entrySet().stream())
                                 .map(entry -> new Report()
                                         .put("databases", entry.getKey())
                                         .putAll(entry.getValue().toReport()))

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import io.varve.bench.load.ClientDriver;
 import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.Traffic;
 import io.varve.bench.load.Worker;
 import io.varve.bench.load.WorkerGroup;
 import io.varve.localcluster.JavaCommand;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts the one node or simulator that a machine contributes to a run on several machines. */
 public final class MachineProcesses {
+    /** A simulator needs slabs only for the bodies that it has not deduplicated yet. */
+    private static final int BUFFERED_SECONDS = 10;
+
     private final BenchOptions options;
     private final Path directory;
     private final Path logDirectory;
@@ -85,14 +89,17 @@ public final class MachineProcesses {
 
     /** {@code load} is the share of the load that this simulator stores. */
     public JavaProcess startSimulator(String address, LoadSpec load, long seed) throws IOException {
-        long storeMib = 256 + (ClusterOptions.estimateLoadBytes(load, /* hasPeer= */ false) >> 20);
+        Traffic traffic = load.traffic();
+        double bytesPerSecond =
+                traffic.commitsPerSecond() * traffic.blockSizes().getMeanBytes();
+        long storeMib = 256 + ((long) (bytesPerSecond * BUFFERED_SECONDS) >> 20);
         return createCommand(StoreSimulatorCommand.class, "store-simulator")
                 .addJvmOptions(ClusterOptions.SIMULATOR_JVM_OPTIONS)
                 .addArguments(List.of(
                         "--listen=" + address,
                         "--profile=" + getStoreProfile(),
                         "--seed=" + seed,
-                        "--body-sample-interval=" + ClusterOptions.BODY_SAMPLE_INTERVAL,
+                        "--deduplicate",
                         "--preallocate-mib=" + Math.min(storeMib, ClusterOptions.MEMORY_MIB / 2)))
                 .start();
     }
