@@ -43,6 +43,17 @@ class BacklogShareTest {
     }
 
     @Test
+    void starvingBacklogGetsHalfOfThePermits() {
+        createBacklog();
+        serveCommits(20);
+        offerCommits(10);
+        resetCounts();
+        offerCommits(10);
+
+        assertThat(backlogCommitCount).isGreaterThan((backlogCommitCount + recentCommitCount) / 3);
+    }
+
+    @Test
     void backlogMovesToTheWindowOfANewLeader() {
         createBacklog();
         cluster.deadNodes.add(LEADER);

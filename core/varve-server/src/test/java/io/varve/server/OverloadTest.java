@@ -146,6 +146,18 @@ class OverloadTest {
     }
 
     @Test
+    void resolvesStarvingKeyedCommitsAtMemoryLimit() {
+        database = newClientBuilder().maxPendingBytes(3 << 20).build().getDatabase(databaseName);
+        List<CompletableFuture<Result>> surge = offerCommits(CAPACITY * 3 / 2, 25, true);
+
+        assertThat(surge.subList(0, surge.size() / 2)).allMatch(CompletableFuture::isDone);
+        assertThat(awaitResults(surge))
+                .filteredOn(result -> result.error() != null)
+                .isNotEmpty()
+                .allMatch(result -> result.error() instanceof UnavailableException && result.latencyMillis() < 15_000);
+    }
+
+    @Test
     void recoversAtHighLoadAfterMemoryLimitWasReached() {
         database = newClientBuilder().maxPendingBytes(5 << 20).build().getDatabase(databaseName);
         offerCommits(3 * CAPACITY, 5, false);

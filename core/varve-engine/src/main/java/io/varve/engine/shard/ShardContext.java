@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
  *
  * @param neighborEndNanos until when the process's stream counts as carrying the small commits of light databases
  * @param uploadCapacity what placement has last measured
+ * @param linkAllowance the inline bytes that the process's link still carries
  * @param standbyWarmUps lets one standby at a time load index pages, because a node can become the standby of many shards at once
  */
 public record ShardContext(
@@ -27,6 +28,7 @@ public record ShardContext(
         Streams streams,
         AtomicLong neighborEndNanos,
         AtomicReference<UploadCapacity> uploadCapacity,
+        LinkAllowance linkAllowance,
         ConcurrencyLimiter standbyWarmUps) {
     /** Creates the context of a process, with its own log stream. A process with an empty {@code nodeId} only reads. */
     public ShardContext(
@@ -51,6 +53,7 @@ public record ShardContext(
                         new StoredRoots()),
                 new AtomicLong(store.getEnvironment().nanoTime()),
                 new AtomicReference<>(UploadCapacity.UNLIMITED),
+                new LinkAllowance(store.getEnvironment()::nanoTime),
                 new ConcurrencyLimiter(1, store.getEventLoop()));
     }
 

@@ -31,6 +31,7 @@ final class UploadPolicy {
     private final LogShare logShare;
     private final int inlineCommitBytes;
     private final Supplier<UploadCapacity> capacity;
+    private final LinkAllowance linkAllowance;
     private final Map<String, Long> windowBytesByDatabase = new HashMap<>();
     private final Map<String, List<String>> uploadersByDatabase = new HashMap<>();
     private long windowStartNanos;
@@ -41,6 +42,7 @@ final class UploadPolicy {
         this.logShare = logShare;
         this.inlineCommitBytes = context.options().inlineCommitBytes();
         this.capacity = context.uploadCapacity()::get;
+        this.linkAllowance = context.linkAllowance();
         this.windowStartNanos = epoch.getEnvironment().nanoTime();
     }
 
@@ -60,7 +62,8 @@ final class UploadPolicy {
         }
         boolean isRequired = !getUploaders(database).isEmpty()
                 || logShare.delaysNeighbors(database, arrivalNanos)
-                || (wasSaturated && (hasQueuedWrites() || !isRecent(request)));
+                || (wasSaturated && (hasQueuedWrites() || !isRecent(request)))
+                || !linkAllowance.tryChargeInline(blockBytes);
         if (isRequired) {
             // The database stays out of the log for as long as it sends this much.
             logShare.recordLogBytes(database, blockBytes);

@@ -1,5 +1,6 @@
 package io.varve.server.placement;
 
+import io.varve.engine.shard.LinkAllowance;
 import io.varve.protocol.v1.Member;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.server.routing.ShardRoute;
@@ -27,9 +28,6 @@ final class Capacities {
 
     /** Leaves room for the imbalance of the leaders, and keeps the queue behind a pack short. */
     private static final double LINK_UTILIZATION = 0.5;
-
-    /** An inline block is written in the log and in a pack, and some log writes are hedged. */
-    private static final double STORE_BYTES_PER_REQUEST_BYTE = 2.3;
 
     /** A node that has measured a smaller share of what the leaders sustain has a fault. */
     private static final double MIN_PLAUSIBLE_SHARE = 2.0 / 3;
@@ -70,7 +68,7 @@ final class Capacities {
 
     /** Returns the request bytes a second that a leader should accept on a link of {@code linkBytesPerSecond}. */
     static double computeLinkBudget(long linkBytesPerSecond) {
-        return LINK_UTILIZATION * (double) linkBytesPerSecond / STORE_BYTES_PER_REQUEST_BYTE;
+        return LINK_UTILIZATION * (double) linkBytesPerSecond / LinkAllowance.STORE_BYTES_PER_INLINE_BYTE;
     }
 
     double getCapacity(Member member) {

@@ -1,6 +1,7 @@
 package io.varve.server.placement;
 
 import com.google.common.base.Suppliers;
+import io.varve.engine.shard.LinkAllowance;
 import io.varve.engine.shard.ShardContext;
 import io.varve.engine.shard.UploadCapacity;
 import io.varve.protocol.Transport;
@@ -60,6 +61,7 @@ public final class Coordinator {
     private final Membership membership;
     private final TimedStore timedStore;
     private final LinkGate linkGate;
+    private final LinkAllowance linkAllowance;
     private final NodeReporter reporter;
     private final NodeReports reports;
     private final Evictor evictor;
@@ -123,6 +125,7 @@ public final class Coordinator {
         planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);
         uploadCapacity = context.uploadCapacity();
+        linkAllowance = context.linkAllowance();
         controllers = new ShardControllers(loop, view, membership, dataTransport, context, shardCount);
         evictor = new Evictor(loop, view, membership.getHeartbeat(), reports, controllers::hasNewShard);
         announcer = new ShardAnnouncer(loop, view, shardCount);
@@ -212,6 +215,7 @@ public final class Coordinator {
         announcer.announceLoads(ledShards, placement, reporter.isUnderPressure());
         updateUploadCapacity();
         linkGate.setLimit(reporter.getActiveByteLimit());
+        reporter.updateAllowance(linkAllowance);
         controllers.checkRoots();
         if (phase != Phase.STOPPED) {
             view.setOwnCapacity(reporter.getCapacity(), reporter.isStoreImpaired());

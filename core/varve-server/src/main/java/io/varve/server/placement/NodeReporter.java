@@ -2,6 +2,7 @@ package io.varve.server.placement;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.varve.engine.shard.LinkAllowance;
 import io.varve.protocol.v1.NodeCapacity;
 import io.varve.protocol.v1.NodeReport;
 import io.varve.server.membership.ControlLoop;
@@ -113,6 +114,12 @@ final class NodeReporter {
         return capacity.getLinkBytesPerSecond() > 0
                 ? (long) Capacities.computeLinkBudget(capacity.getLinkBytesPerSecond())
                 : Long.MAX_VALUE;
+    }
+
+    void updateAllowance(LinkAllowance allowance) {
+        if (link.isSaturated()) {
+            allowance.recordSaturation(link.measuredRate());
+        }
     }
 
     /** Returns the limit of the {@link io.varve.server.routing.LinkGate}. */

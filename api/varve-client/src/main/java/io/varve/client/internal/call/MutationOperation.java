@@ -36,6 +36,7 @@ public final class MutationOperation implements Operation, Waiter {
     private final long deadlineNanos;
 
     private final CompletableFuture<Response> response = new CompletableFuture<>();
+    private final CompletableFuture<Void> memoryRelease = new CompletableFuture<>();
     private volatile Request request;
     private volatile boolean hasChanges = true;
 
@@ -96,6 +97,7 @@ public final class MutationOperation implements Operation, Waiter {
             request = request.toBuilder()
                     .setCommit(request.getCommit().toBuilder().clearChanges())
                     .build();
+            memoryRelease.complete(null);
         }
     }
 
@@ -235,7 +237,7 @@ public final class MutationOperation implements Operation, Waiter {
         // A rollback can be the last step of a resume, which has already replaced the owner.
         if (hasKey || hasCallerId || request.hasRollbackTransaction()) {
             // Only a resolve makes an early end certain (R11), and only a single commit is resolved after a shed.
-            return isSingleCommit ? ShedPolicy.END_BEFORE_DEADLINE : ShedPolicy.END_AT_DEADLINE;
+            return isSingleCommit ? ShedPolicy.RESOLVABLE : ShedPolicy.END_AT_DEADLINE;
         }
         return isSingleCommit ? ShedPolicy.EVICTABLE : ShedPolicy.END_BEFORE_DEADLINE;
     }
@@ -254,6 +256,9 @@ public final class MutationOperation implements Operation, Waiter {
         }
         step.getResponse().thenAccept(result -> {
             operations.getStartingRuns().recordFence(stepRequest, result);
+            if (step.isEvicted()) {
+                dropChanges();
+            }
             handler.accept(result, step.hasUncertainAttempt() ? Attempts.UNCERTAIN : Attempts.NOT_ADMITTED);
         });
         if (reason != null) {
@@ -280,6 +285,7 @@ public final class MutationOperation implements Operation, Waiter {
 
     private void complete(Response finalResponse) {
         cancelTimer();
+        memoryRelease.complete(null);
         if (!response.isDone()) {
             context.counters().recordOutcome(finalResponse);
             response.complete(isByName ? Observations.describeOutcome(request, finalResponse) : finalResponse);
@@ -304,6 +310,11 @@ public final class MutationOperation implements Operation, Waiter {
     @Override
     public CompletableFuture<Response> getResponse() {
         return response;
+    }
+
+    /** Completes when the call no longer holds its blocks. */
+    CompletableFuture<Void> getMemoryRelease() {
+        return memoryRelease;
     }
 
     public Request getRequest() {

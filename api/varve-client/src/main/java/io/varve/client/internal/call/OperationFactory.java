@@ -111,7 +111,7 @@ public final class OperationFactory {
                 .setClientTimeMs(context.environment().currentTimeMillis())
                 .build();
         MutationOperation operation = new MutationOperation(this, context, request, hasCallerId);
-        operation.start(localFailure == null ? admitCall(request, operation.getResponse()) : localFailure, origin);
+        operation.start(localFailure == null ? admitCall(request, operation.getMemoryRelease()) : localFailure, origin);
         return operation;
     }
 
@@ -161,13 +161,13 @@ public final class OperationFactory {
     }
 
     /** Returns why {@code request} must not be sent, or null. */
-    private @Nullable Response admitCall(Request request, CompletableFuture<Response> response) {
+    private @Nullable Response admitCall(Request request, CompletableFuture<?> memoryRelease) {
         context.counters().calls().increment();
         Response violation = findViolation(request);
         // A batch has waited for the staging budget. Refusing it here would fail its whole import.
         return violation != null || request.hasStageBatch()
                 ? violation
-                : context.flow().reserveMemory(request, response);
+                : context.flow().reserveMemory(request, memoryRelease);
     }
 
     static @Nullable Response findViolation(Request request) {

@@ -32,7 +32,9 @@ final class RetryLoop implements Operation, Window.Sender {
         END_AT_DEADLINE,
         END_BEFORE_DEADLINE,
         /** Like {@link #END_BEFORE_DEADLINE}, and also when a newer call needs its memory. */
-        EVICTABLE
+        EVICTABLE,
+        /** Like {@link #EVICTABLE} once it has waited long. Its key or id is then resolved. */
+        RESOLVABLE
     }
 
     private final CallContext context;
@@ -41,6 +43,7 @@ final class RetryLoop implements Operation, Window.Sender {
     private final ShedPolicy shedPolicy;
 
     private final CompletableFuture<Response> response = new CompletableFuture<>();
+    private volatile boolean isEvicted;
 
     @GuardedBy("this")
     private final AttemptScheduler scheduler;
@@ -97,8 +100,22 @@ final class RetryLoop implements Operation, Window.Sender {
     }
 
     @Override
-    public boolean isEvictable() {
-        return shedPolicy == ShedPolicy.EVICTABLE;
+    public Window.Eviction getEviction() {
+        return switch (shedPolicy) {
+            case END_AT_DEADLINE, END_BEFORE_DEADLINE -> Window.Eviction.NEVER;
+            case RESOLVABLE -> Window.Eviction.WHEN_STARVING;
+            case EVICTABLE -> Window.Eviction.ALWAYS;
+        };
+    }
+
+    @Override
+    public void evict(Response failure) {
+        isEvicted = true;
+        finish(failure);
+    }
+
+    boolean isEvicted() {
+        return isEvicted;
     }
 
     /** Returns whether any attempt lacks proof of non-admission. No attempt starts after the response is complete. */
@@ -125,8 +142,7 @@ final class RetryLoop implements Operation, Window.Sender {
         finish(Failures.newResponse(FailureCode.ABORTED, reason));
     }
 
-    @Override
-    public void finish(Response result) {
+    void finish(Response result) {
         Response finalResponse;
         synchronized (this) {
             isFinished = true;

@@ -46,10 +46,10 @@ public final class FlowController {
     }
 
     /**
-     * Reserves memory for {@code request} until {@code response} completes. Returns why it must not be sent, or null. A commit
+     * Reserves memory for {@code request} until {@code release} completes. Returns why it must not be sent, or null. A commit
      * outside a transaction may block, as {@link PendingMemory} describes.
      */
-    public @Nullable Response reserveMemory(Request request, CompletableFuture<Response> response) {
+    public @Nullable Response reserveMemory(Request request, CompletableFuture<?> release) {
         long byteCount = (long) request.getSerializedSize() + CALL_OVERHEAD_BYTES;
         boolean isReserved = OutcomeClassifier.isSingleCommit(request) && memory.reserveOrWait(byteCount);
         while (!isReserved && !memory.tryReserve(byteCount, computeMemoryLimit(request))) {
@@ -59,14 +59,14 @@ public final class FlowController {
                             + memory.getMaxBytes());
             // The backlog of an overloaded node must not fail reads, or calls to other nodes.
             Optional<Window.Sender> evicted = windows.values().stream()
-                    .max(Comparator.comparingInt(Window::countEvictableCalls))
+                    .max(Comparator.comparingLong(Window::getEvictableAge))
                     .map(Window::evictOldestCall);
             if (evicted.isEmpty()) {
                 return failure;
             }
-            evicted.get().finish(failure);
+            evicted.get().evict(failure);
         }
-        response.thenRun(() -> memory.release(byteCount));
+        release.thenRun(() -> memory.release(byteCount));
         return null;
     }
 
@@ -74,7 +74,7 @@ public final class FlowController {
         if (Requests.hasReservedCapacity(request)) {
             return Long.MAX_VALUE;
         }
-        // Mutations that are in flight or have a key cannot be evicted, so reads need memory of their own.
+        // Mutations that are in flight cannot be evicted, so reads need memory of their own.
         return Requests.getKind(request) == Requests.Kind.MUTATION
                 ? memory.getMaxBytes()
                 : LongMath.saturatedAdd(memory.getMaxBytes(), memory.getMaxBytes() / READ_RESERVE_DIVISOR);

@@ -15,12 +15,20 @@ import org.jspecify.annotations.Nullable;
  * databases that were shed, unless those are so many that the whole node is overloaded. Thread-safe.
  */
 public final class Window {
+    /** When a waiting call may end early, to free its memory for a newer one. */
+    public enum Eviction {
+        NEVER,
+        /** Its end costs a resolve, so it first waits for {@link #STARVATION_NANOS}. */
+        WHEN_STARVING,
+        ALWAYS
+    }
+
     /** A call that waits for a permit. */
     public interface Sender extends Waiter {
-        /** Returns whether the call may fail early, to free its memory for a newer one. */
-        boolean isEvictable();
+        Eviction getEviction();
 
-        void finish(Response response);
+        /** Ends the call with {@code failure}, and frees its memory at once. */
+        void evict(Response failure);
     }
 
     static final long SHED_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -32,6 +40,9 @@ public final class Window {
 
     /** Recent calls go first, so latency recovers before the backlog has drained. It gets at least one permit in this many. */
     private static final int BACKLOG_PERMIT_INTERVAL = 8;
+
+    /** A backlog whose calls have waited this long gets half of the permits, because an eighth would starve them. */
+    private static final long STARVATION_NANOS = TimeUnit.SECONDS.toNanos(8);
 
     /** One of this many backlog permits goes to its newest call, which may have missed its turn only narrowly. */
     private static final int NEWEST_PERMIT_INTERVAL = 8;
@@ -84,6 +95,9 @@ public final class Window {
     @GuardedBy("this")
     private final NavigableSet<Permit> evictableCalls = new TreeSet<>(FairQueue.Entry.BY_DEADLINE);
 
+    @GuardedBy("this")
+    private final NavigableSet<Permit> resolvableCalls = new TreeSet<>(FairQueue.Entry.BY_DEADLINE);
+
     /** When each of the most recently shed databases was shed, earliest first. */
     @GuardedBy("this")
     private final Map<String, Long> shedTimes = new LinkedHashMap<>();
@@ -99,6 +113,14 @@ public final class Window {
 
     @GuardedBy("this")
     private long backlogGrantCount;
+
+    /** Whether the last call that left the front of the backlog had waited for {@link #STARVATION_NANOS}. */
+    @GuardedBy("this")
+    private boolean isBacklogStarving;
+
+    /** The permits that recent calls have lately got more than the backlog. A few recent calls never have to wait for it. */
+    @GuardedBy("this")
+    private int recentGrantExcess;
 
     Window(DeadlineQueue deadlines, long unloadedLatencyNanos) {
         this.deadlines = deadlines;
@@ -116,8 +138,8 @@ public final class Window {
             grantPermit(permit);
         } else {
             recentCalls.add(permit);
-            if (sender.isEvictable()) {
-                evictableCalls.add(permit);
+            if (sender.getEviction() != Eviction.NEVER) {
+                (sender.getEviction() == Eviction.ALWAYS ? evictableCalls : resolvableCalls).add(permit);
             }
         }
         return permit;
@@ -145,13 +167,28 @@ public final class Window {
         return !shedTimes.isEmpty() || hasWaitingCalls();
     }
 
-    synchronized int countEvictableCalls() {
-        return evictableCalls.size();
+    /** Returns how long the call that {@link #evictOldestCall} would remove has waited, or -1 if there is none. */
+    synchronized long getEvictableAge() {
+        Permit permit = findEvictableCall();
+        return permit == null ? -1 : deadlines.getTimeNanos() - permit.startNanos;
     }
 
-    /** Removes the oldest evictable call from the queue. The caller must finish it. */
+    /** Removes the oldest evictable call from the queue. The caller must evict it. */
     synchronized @Nullable Sender evictOldestCall() {
-        return evictableCalls.isEmpty() ? null : removeFromQueues(evictableCalls.first()).sender;
+        Permit permit = findEvictableCall();
+        return permit == null ? null : removeFromQueues(permit).sender;
+    }
+
+    @GuardedBy("this")
+    private @Nullable Permit findEvictableCall() {
+        if (!resolvableCalls.isEmpty() && isStarving(resolvableCalls.first())) {
+            return resolvableCalls.first();
+        }
+        return evictableCalls.isEmpty() ? null : evictableCalls.first();
+    }
+
+    private boolean isStarving(Permit permit) {
+        return deadlines.getTimeNanos() - permit.startNanos >= STARVATION_NANOS;
     }
 
     private synchronized void recordPermitCompletion(Permit permit, long sendNanos, long queueNanos) {
@@ -193,6 +230,7 @@ public final class Window {
         while (activeCount < size.getSize() + (isBacklogTurn() ? 1 : 0) && hasWaitingCalls()) {
             Permit permit = removeNextCall();
             evictableCalls.remove(permit);
+            resolvableCalls.remove(permit);
             grantPermit(permit);
             deadlines.wakeSoon(permit.sender);
         }
@@ -205,7 +243,7 @@ public final class Window {
 
     @GuardedBy("this")
     private Permit removeNextCall() {
-        boolean isBacklogTurn = isBacklogTurn();
+        boolean isBacklogTurn = isBacklogTurn() || (isBacklogStarving && recentGrantExcess > 0 && !backlog.isEmpty());
         while (!isBacklogTurn && !recentCalls.isEmpty()) {
             Permit permit = recentCalls.removeNext();
             if (deadlines.getTimeNanos() - permit.startNanos < RECENT_NANOS) {
@@ -214,13 +252,21 @@ public final class Window {
             backlog.add(permit);
         }
         grantsSinceBacklogTurn = 0;
-        return ++backlogGrantCount % NEWEST_PERMIT_INTERVAL == 0 ? backlog.removeNewest() : backlog.removeNext();
+        // The grant adds one again.
+        recentGrantExcess = Math.max(recentGrantExcess - 2, -BACKLOG_PERMIT_INTERVAL);
+        if (++backlogGrantCount % NEWEST_PERMIT_INTERVAL == 0) {
+            return backlog.removeNewest();
+        }
+        Permit permit = backlog.removeNext();
+        isBacklogStarving = isStarving(permit);
+        return permit;
     }
 
     @GuardedBy("this")
     private void grantPermit(Permit permit) {
         activeCount++;
         grantsSinceBacklogTurn++;
+        recentGrantExcess = Math.min(recentGrantExcess + 1, BACKLOG_PERMIT_INTERVAL);
         permit.grantRound = size.getRound();
         permit.isGranted = true;
     }
@@ -230,6 +276,7 @@ public final class Window {
         recentCalls.remove(permit);
         backlog.remove(permit);
         evictableCalls.remove(permit);
+        resolvableCalls.remove(permit);
         return permit;
     }
 }
