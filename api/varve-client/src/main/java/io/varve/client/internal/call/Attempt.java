@@ -20,6 +20,9 @@ final class Attempt {
     /** The time from the request for its credit until this attempt. */
     long creditWaitNanos;
 
+    /** Whether its credit was granted while no other request waited for one. */
+    boolean hasPromptCredit;
+
     volatile @Nullable CompletableFuture<Response> call;
 
     @Nullable

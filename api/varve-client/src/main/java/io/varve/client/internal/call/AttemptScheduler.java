@@ -27,6 +27,8 @@ final class AttemptScheduler {
     private static final long FIRST_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long TRANSFER_NANOS_PER_BYTE = 200;
+    private static final long MAX_PROMPT_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
     private static final int MAX_LOSS_RESEND_COUNT = 2;
     private static final int SHED_MARGIN_LATENCY_COUNT = 4;
 
@@ -102,7 +104,8 @@ final class AttemptScheduler {
     }
 
     /** Keeps the credit that {@code creditRequest} has got for the next {@link #selectAttempt}. */
-    void recordCredit(Attempt creditRequest) {
+    void recordCredit(Attempt creditRequest, Response grant) {
+        creditRequest.hasPromptCredit = !grant.getRequiresCredit();
         if (latestAttempt != null && latestAttempt.isCreditRequest) {
             grantedRequest = creditRequest;
         }
@@ -117,6 +120,7 @@ final class AttemptScheduler {
                 : creditRequest.selection;
         Attempt attempt = new Attempt(selection, nowNanos, creditRequest.isClaimed);
         attempt.creditWaitNanos = nowNanos - creditRequest.sendNanos;
+        attempt.hasPromptCredit = creditRequest.hasPromptCredit && attempt.creditWaitNanos <= MAX_PROMPT_CREDIT_NANOS;
         startAttempt(attempt);
         return attempt;
     }
@@ -169,7 +173,7 @@ final class AttemptScheduler {
         if (permit != null) {
             permit.recordCompletion(
                     attempt.sendNanos - attempt.creditWaitNanos,
-                    TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()));
+                    TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()), attempt.hasPromptCredit);
         } else if (needsPermit()) {
             context.flow().recordUnlimitedCompletion(latency, request.getDatabase());
         }

@@ -250,7 +250,7 @@ final class RetryLoop implements Operation, Window.Sender {
             return;
         }
         if (!result.hasFailure() || !OutcomeClassifier.isTransient(failure.getCode())) {
-            scheduler.recordCredit(attempt);
+            scheduler.recordCredit(attempt, result);
             return;
         }
         // Whatever became of the request for the credit, this attempt has not sent the mutation.

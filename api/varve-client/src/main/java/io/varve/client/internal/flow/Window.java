@@ -70,8 +70,8 @@ public final class Window {
         }
 
         /** Records that the attempt sent at {@code sendNanos} got a final response, after {@code queueNanos} in a queue of the node. */
-        public void recordCompletion(long sendNanos, long queueNanos) {
-            recordPermitCompletion(this, sendNanos, queueNanos);
+        public void recordCompletion(long sendNanos, long queueNanos, boolean hadPromptCredit) {
+            recordPermitCompletion(this, sendNanos, queueNanos, hadPromptCredit);
         }
 
         /** Passes the permit on, or leaves the queue. It must be called once. */
@@ -191,11 +191,12 @@ public final class Window {
         return deadlines.getTimeNanos() - permit.startNanos >= STARVATION_NANOS;
     }
 
-    private synchronized void recordPermitCompletion(Permit permit, long sendNanos, long queueNanos) {
+    private synchronized void recordPermitCompletion(Permit permit, long sendNanos, long queueNanos, boolean hadPromptCredit) {
         size.recordCompletion(
                 permit.grantRound,
                 sendNanos,
                 queueNanos,
+                hadPromptCredit,
                 deadlines.getTimeNanos(),
                 hasWaitingCalls(),
                 !recentCalls.isEmpty());

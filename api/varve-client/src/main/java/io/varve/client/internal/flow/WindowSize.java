@@ -35,6 +35,9 @@ final class WindowSize {
     /** Whether recent calls waited throughout the round. Throughput then comes before latency, and only sheds reduce the size. */
     private boolean isDemandUnmet = true;
 
+    /** Whether each call of the round got a credit without a wait. The node then limits its load itself, and has capacity. */
+    private boolean hasSpareCredit = true;
+
     /** The decrease that the last round omitted for that reason. It applies as soon as no recent call waits. */
     private double deferredFactor = 1;
 
@@ -73,6 +76,7 @@ final class WindowSize {
             long sendRound,
             long sendNanos,
             long queueNanos,
+            boolean hadPromptCredit,
             long nowNanos,
             boolean isLimiting,
             boolean hasRecentCalls) {
@@ -89,6 +93,7 @@ final class WindowSize {
         }
         roundLatencySumNanos += nowNanos - sendNanos - queueNanos;
         roundQueueSumNanos += queueNanos;
+        hasSpareCredit &= hadPromptCredit;
         if (++roundSampleCount >= Math.max(MIN_ROUND_SAMPLE_COUNT, getSize())) {
             double maxFactor = wasRecentlyShed ? SLOW_GROWTH_FACTOR : MAX_ROUND_FACTOR;
             finishRound(isLimiting ? maxFactor : 1);
@@ -136,7 +141,8 @@ final class WindowSize {
         double factor = Math.min(linkFactor, queueFactor);
         // Below saturation, latency grows more slowly than the size.
         double change = Math.min(linkFactor > 1 ? linkFactor * linkFactor : linkFactor, queueFactor);
-        startRound(Math.min(maxFactor, wasDemandUnmet ? Math.max(change, SLOW_GROWTH_FACTOR) : change));
+        double minGrowth = hasSpareCredit ? MAX_ROUND_FACTOR : SLOW_GROWTH_FACTOR;
+        startRound(Math.min(maxFactor, wasDemandUnmet ? Math.max(change, minGrowth) : change));
         deferredFactor = wasDemandUnmet ? factor : 1;
     }
 
@@ -145,6 +151,7 @@ final class WindowSize {
         deferredFactor = 1;
         round++;
         isDemandUnmet = true;
+        hasSpareCredit = true;
         roundLatencySumNanos = 0;
         roundQueueSumNanos = 0;
         roundSampleCount = 0;
