@@ -108,6 +108,17 @@ class LightClientsTest {
     }
 
     @Test
+    void usualLatencyCausesNoProbes() {
+        cluster.processes.values().forEach(process -> process.storeSlowdown = 5);
+        offerCommits(400, 10);
+        int initialProbeCount = probeCount;
+
+        offerCommits(400, 5);
+
+        assertThat(probeCount - initialProbeCount).isLessThan(5 * 400 / 10);
+    }
+
+    @Test
     void pausedLeaderMakesNoClientConnectToAllNodes() {
         offerCommits(400, 4);
 

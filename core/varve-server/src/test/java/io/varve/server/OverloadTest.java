@@ -147,8 +147,11 @@ class OverloadTest {
 
     @Test
     void resolvesStarvingKeyedCommitsAtMemoryLimit() {
-        database = newClientBuilder().maxPendingBytes(3 << 20).build().getDatabase(databaseName);
-        List<CompletableFuture<Result>> surge = offerCommits(CAPACITY * 3 / 2, 25, true);
+        database = newClientBuilder().maxPendingBytes(16 << 20).build().getDatabase(databaseName);
+        cluster.getProcess(0).linkNanosPerByte = 500;
+        block = new byte[32 << 10];
+        cluster.environment.getRandom().nextBytes(block);
+        List<CompletableFuture<Result>> surge = offerCommits(100, 30, true);
 
         assertThat(surge.subList(0, surge.size() / 2)).allMatch(CompletableFuture::isDone);
         assertThat(awaitResults(surge))

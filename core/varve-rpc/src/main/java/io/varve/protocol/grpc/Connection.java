@@ -48,6 +48,9 @@ final class Connection {
     /** Bounds the handshake, which keepalive pings do not cover. */
     private static final long MAX_CONNECT_SWEEPS = TimeUnit.SECONDS.toNanos(10) / SWEEP_INTERVAL_NANOS;
 
+    /** A light client uses each connection about every ten seconds. Shorter intervals would add a ping to most commits. */
+    private static final long CLIENT_KEEPALIVE_SECONDS = 30;
+
     private static final int MAX_LOW_LOAD_CALL_COUNT = 16;
     private static final int MAX_LOW_LOAD_BYTES = 128 << 10;
     private static final long MAX_QUEUED_BYTES = 256 << 20;
@@ -196,7 +199,8 @@ final class Connection {
                     .disableServiceConfigLookUp()
                     .flowControlWindow(GrpcSettings.FLOW_CONTROL_WINDOW_BYTES)
                     .maxInboundMessageSize(GrpcSettings.MAX_MESSAGE_BYTES)
-                    .keepAliveTime(GrpcSettings.KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                    .keepAliveTime(
+                            isPeer() ? GrpcSettings.KEEPALIVE_SECONDS : CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                     .keepAliveTimeout(GrpcSettings.KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                     .build();
         } catch (IllegalArgumentException | IllegalStateException e) {
@@ -223,10 +227,14 @@ final class Connection {
                 call -> call.fail(FailureCode.CONNECTION_LOST, "Lost the connection to " + address + ": " + reason));
     }
 
+    private boolean isPeer() {
+        return method.equals(PeerGrpc.getExchangeMethod());
+    }
+
     /** Fails the waiting calls for a cause that a retry at this address would not remove. */
     private void refuseCalls(FailureCode clientCode, String reason) {
         // The client of a forwarded request is not at fault, and should try another node.
-        FailureCode code = method.equals(PeerGrpc.getExchangeMethod()) ? FailureCode.UNREACHABLE : clientCode;
+        FailureCode code = isPeer() ? FailureCode.UNREACHABLE : clientCode;
         List.copyOf(unsentCalls).forEach(call -> call.fail(code, address + " " + reason));
     }
 

@@ -32,6 +32,9 @@ final class Capacities {
     /** A node that has measured a smaller share of what the leaders sustain has a fault. */
     private static final double MIN_PLAUSIBLE_SHARE = 2.0 / 3;
 
+    /** In a large cluster, some node always has a stall, which must not set the capacity of all. */
+    private static final int LEADERS_PER_MEASUREMENT = 8;
+
     private final long measuredRate;
     private final long linkBudget;
     private final double linkCapacity;
@@ -44,10 +47,14 @@ final class Capacities {
         long sustainedRate = findMedian(members.stream()
                 .filter(member -> leaderIds.contains(member.getNode().getId()))
                 .mapToLong(member -> member.getCapacity().getSustainedBytesPerSecond()));
-        measuredRate = findMedian(members.stream()
+        long[] measuredRates = members.stream()
                 .filter(member -> !member.getEvicted())
                 .mapToLong(member -> member.getCapacity().getLinkBytesPerSecond())
-                .filter(rate -> (double) rate > MIN_PLAUSIBLE_SHARE * (double) sustainedRate));
+                .filter(rate -> (double) rate > MIN_PLAUSIBLE_SHARE * (double) sustainedRate)
+                .toArray();
+        measuredRate = measuredRates.length * LEADERS_PER_MEASUREMENT >= leaderIds.size()
+                ? findMedian(LongStream.of(measuredRates))
+                : 0;
         long linkRate = measuredRate > 0
                 ? measuredRate
                 : Math.max(MIN_ASSUMED_BYTES_PER_SECOND, (long) (ASSUMED_RATE_FACTOR * (double) sustainedRate));

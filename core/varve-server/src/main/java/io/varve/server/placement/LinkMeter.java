@@ -5,11 +5,11 @@ import java.util.concurrent.TimeUnit;
 /**
  * Measures the link from this node to the store, with the writes that the node sends anyway. Thread-safe.
  *
- * <p>A link shows its rate only while it is <em>saturated</em>: large writes are always pending, and take much longer than
+ * <p>A link shows its rate only while it is <em>saturated</em>: large writes are always pending, and nearly all take much longer than
  * writes usually do. The rate at which the store answers them is then the <em>measured</em> rate. Otherwise the node knows
  * only a lower bound, which is the highest rate that it has <em>sustained</em> for ten minutes.
  *
- * <p>A slow store looks like a saturated link. That error costs only some more leaders. It ends when the node is evicted, or
+ * <p>A store that is slow for all keys looks like a saturated link. That error costs only some more leaders. It ends when the node is evicted, or
  * when it writes clearly faster than the measured rate, as it does while the backlog drains.
  */
 final class LinkMeter {
@@ -27,6 +27,12 @@ final class LinkMeter {
 
     /** Outlasts the transfer of a pack, and a pause of the store. */
     private static final long MIN_SATURATION_MILLIS = 600;
+
+    /** A link delays all large writes. Slow keys and slow servers of the store leave more than one in this many fast. */
+    private static final int WRITES_PER_FAST_WRITE = 10;
+
+    /** A full link carries about as much as it has just carried. Less shows a stall of the store or of this host. */
+    private static final double MIN_PEAK_SHARE = 0.5;
 
     private static final long WINDOW_MILLIS = 1000;
     private static final double PEAK_DECAY_FACTOR = 0.9;
@@ -81,6 +87,10 @@ final class LinkMeter {
     private long queueStartMillis;
     private long queueStartBytes;
 
+    // The large writes that were answered since then.
+    private int largeWriteCount;
+    private int fastLargeWriteCount;
+
     private long measuredBytesPerSecond;
     private long measurementMillis;
 
@@ -103,6 +113,8 @@ final class LinkMeter {
         windowFastestMillis = Math.min(windowFastestMillis, latencyMillis);
         if (byteCount >= MIN_LARGE_WRITE_BYTES) {
             largeWriteMillis.addSample(latencyMillis);
+            largeWriteCount++;
+            fastLargeWriteCount += NodeReports.isOutlier(latencyMillis, getUsualMillis()) ? 0 : 1;
         }
     }
 
@@ -112,19 +124,25 @@ final class LinkMeter {
         advanceWindow(nowMillis);
         advancePeriod(nowMillis);
         long fastestMillis = Math.min(windowFastestMillis, previousFastestMillis);
-        long usualMillis = Math.min(minLatencyMillis, previousMinLatencyMillis);
+        long usualMillis = getUsualMillis();
         lastFastWriteMillis = NodeReports.isOutlier(tickFastestMillis, usualMillis) ? lastFastWriteMillis : nowMillis;
         tickFastestMillis = Integer.MAX_VALUE;
         boolean isQueued = pendingBytes >= MIN_PENDING_BYTES && nowMillis - lastFastWriteMillis < WINDOW_MILLIS;
+        // Once the clients have shortened the queue, a full link lets some writes pass quickly.
+        boolean wasSaturated = measuredBytesPerSecond > 0 && nowMillis - measurementMillis < SATURATION_HOLD_MILLIS;
         if (isShortOfCpuTime
+                || (!wasSaturated && fastLargeWriteCount * WRITES_PER_FAST_WRITE > largeWriteCount)
                 || pendingBytes < MIN_PENDING_BYTES
                 || !NodeReports.isOutlier(largeWriteMillis.getMedian(), usualMillis)) {
             queueStartMillis = nowMillis;
             queueStartBytes = answeredBytes;
+            largeWriteCount = 0;
+            fastLargeWriteCount = 0;
         }
         long queuedMillis = nowMillis - queueStartMillis;
         long queuedRate = computeRate(answeredBytes - queueStartBytes, queuedMillis);
-        if (queuedMillis >= MIN_SATURATION_MILLIS && queuedRate >= MIN_BYTES_PER_SECOND) {
+        if (queuedMillis >= MIN_SATURATION_MILLIS
+                && (double) queuedRate >= Math.max(MIN_BYTES_PER_SECOND, MIN_PEAK_SHARE * peakBytesPerSecond)) {
             measuredBytesPerSecond = Math.max(queuedRate, (long) peakBytesPerSecond);
             measurementMillis = nowMillis;
             sustainedBytesPerSecond = Math.min(sustainedBytesPerSecond, measuredBytesPerSecond);
@@ -149,6 +167,10 @@ final class LinkMeter {
 
     synchronized void clearMeasurement() {
         measuredBytesPerSecond = 0;
+    }
+
+    private long getUsualMillis() {
+        return Math.min(minLatencyMillis, previousMinLatencyMillis);
     }
 
     private void advanceWindow(long nowMillis) {

@@ -21,6 +21,8 @@ class LinkMeterTest {
     private long nowMillis;
     private long linkIdleMillis;
     private int storeMillis = USUAL_STORE_MILLIS;
+    private int fastWriteInterval = Integer.MAX_VALUE;
+    private int writeCount;
 
     @Test
     void saturationShowsTheRateWithinTwoSeconds() {
@@ -64,13 +66,32 @@ class LinkMeterTest {
         assertThat(sendWrites(50, 5).measuredRate()).isZero();
     }
 
+    @Test
+    void slowServersOfTheStoreAreNoSaturation() {
+        sendWrites(50, 5);
+        storeMillis = 10 * USUAL_STORE_MILLIS;
+        fastWriteInterval = 4;
+
+        assertThat(sendWrites(50, 10).measuredRate()).isZero();
+    }
+
+    @Test
+    void hostThatStallsMostOfTheTimeIsNoSaturation() {
+        sendWrites(50, 5);
+        storeMillis = 10 * USUAL_STORE_MILLIS;
+
+        assertThat(sendWrites(10, 5).measuredRate()).isZero();
+    }
+
     private LinkMeter.Estimate sendWrites(int megabytesPerSecond, int seconds) {
         int intervalMillis = WRITE_BYTES / 1000 / megabytesPerSecond;
         for (long endMillis = nowMillis + 1000L * seconds; nowMillis < endMillis; nowMillis++) {
             if (nowMillis % intervalMillis == 0) {
                 meter.recordStart(WRITE_BYTES);
                 linkIdleMillis = Math.max(linkIdleMillis, nowMillis) + TRANSFER_MILLIS;
-                writes.add(new Write(nowMillis, linkIdleMillis + storeMillis));
+                writes.add(new Write(
+                        nowMillis,
+                        linkIdleMillis + (++writeCount % fastWriteInterval == 0 ? USUAL_STORE_MILLIS : storeMillis)));
             }
             while (!writes.isEmpty() && writes.element().endMillis() <= nowMillis) {
                 long startMillis = writes.remove().startMillis();

@@ -169,11 +169,13 @@ final class AttemptScheduler {
         if (!request.hasWatch()) {
             latency.recordResponse(attempt.sendNanos, nowNanos);
         }
+        context.routeMonitor().recordLatency(attempt.selection, nowNanos - attempt.sendNanos);
         context.flow().getRetryBudget().recordCompletion(request, attempt.isClaimed);
         if (permit != null) {
             permit.recordCompletion(
                     attempt.sendNanos - attempt.creditWaitNanos,
-                    TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()), attempt.hasPromptCredit);
+                    TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()),
+                    attempt.hasPromptCredit);
         } else if (needsPermit()) {
             context.flow().recordUnlimitedCompletion(latency, request.getDatabase());
         }

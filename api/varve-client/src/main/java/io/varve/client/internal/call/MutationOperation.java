@@ -196,6 +196,11 @@ public final class MutationOperation implements Operation, Waiter {
             complete(rejection);
             return;
         }
+        if (!hasChanges && operations.hasResolveBacklog()) {
+            // The call holds no memory of maxPendingBytes any more, so only this limit bounds such calls.
+            complete(OutcomeClassifier.reportUncertain(rejection.getFailure()));
+            return;
+        }
         runStep(resolve, ShedPolicy.END_AT_DEADLINE, starter, (resolution, attempts) -> {
             Failure failure = OutcomeClassifier.applyResolution(rejection.getFailure(), resolution);
             if (failure.hasExistingCommit() && hasChanges && OutcomeClassifier.isComparable(rejection.getFailure())) {
@@ -237,7 +242,11 @@ public final class MutationOperation implements Operation, Waiter {
         // A rollback can be the last step of a resume, which has already replaced the owner.
         if (hasKey || hasCallerId || request.hasRollbackTransaction()) {
             // Only a resolve makes an early end certain (R11), and only a single commit is resolved after a shed.
-            return isSingleCommit ? ShedPolicy.RESOLVABLE : ShedPolicy.END_AT_DEADLINE;
+            if (!isSingleCommit) {
+                return ShedPolicy.END_AT_DEADLINE;
+            }
+            // The resolve of a small commit would cost the client and the node as much as the commit.
+            return Requests.usesCredit(request) ? ShedPolicy.RESOLVABLE : ShedPolicy.END_BEFORE_DEADLINE;
         }
         return isSingleCommit ? ShedPolicy.EVICTABLE : ShedPolicy.END_BEFORE_DEADLINE;
     }

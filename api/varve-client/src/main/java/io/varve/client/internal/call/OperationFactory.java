@@ -42,6 +42,8 @@ public final class OperationFactory {
     /** A node never sheds a resolve, so without a limit the resolves of shed commits would displace the other commits. */
     private static final int MAX_SHED_RESOLVE_COUNT = 128;
 
+    private static final int MAX_WAITING_RESOLVE_COUNT = 8192;
+
     private final CallContext context;
     private final LogPositionFetcher logPositionFetcher;
     private final ConcurrencyLimiter shedResolveLimiter;
@@ -187,6 +189,10 @@ public final class OperationFactory {
 
     CompletableFuture<Response> fetchLogPosition(String database, String idempotencyKey) {
         return startingRuns.awaitPosition(database, idempotencyKey, logPositionFetcher.fetchLogPosition(database));
+    }
+
+    boolean hasResolveBacklog() {
+        return shedResolveLimiter.countWaitingTasks() >= MAX_WAITING_RESOLVE_COUNT;
     }
 
     /** Starts the resolve of a shed commit when few others are in flight. It times out while it waits, too. */

@@ -191,7 +191,8 @@ public final class Window {
         return deadlines.getTimeNanos() - permit.startNanos >= STARVATION_NANOS;
     }
 
-    private synchronized void recordPermitCompletion(Permit permit, long sendNanos, long queueNanos, boolean hadPromptCredit) {
+    private synchronized void recordPermitCompletion(
+            Permit permit, long sendNanos, long queueNanos, boolean hadPromptCredit) {
         size.recordCompletion(
                 permit.grantRound,
                 sendNanos,

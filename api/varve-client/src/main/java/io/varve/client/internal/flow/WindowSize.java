@@ -35,9 +35,6 @@ final class WindowSize {
     /** Whether recent calls waited throughout the round. Throughput then comes before latency, and only sheds reduce the size. */
     private boolean isDemandUnmet = true;
 
-    /** Whether each call of the round got a credit without a wait. The node then limits its load itself, and has capacity. */
-    private boolean hasSpareCredit = true;
-
     /** The decrease that the last round omitted for that reason. It applies as soon as no recent call waits. */
     private double deferredFactor = 1;
 
@@ -85,7 +82,8 @@ final class WindowSize {
             startRound(deferredFactor);
         }
         boolean wasRecentlyShed = nowNanos - lastShedNanos < SHED_MEMORY_NANOS;
-        if (size < INITIAL_SIZE && !wasRecentlyShed) {
+        // A node that grants credits limits its load itself, so a prompt one shows that it has capacity.
+        if ((size < INITIAL_SIZE || (hadPromptCredit && hasRecentCalls)) && !wasRecentlyShed) {
             size++;
         }
         if (sendRound != round) {
@@ -93,7 +91,6 @@ final class WindowSize {
         }
         roundLatencySumNanos += nowNanos - sendNanos - queueNanos;
         roundQueueSumNanos += queueNanos;
-        hasSpareCredit &= hadPromptCredit;
         if (++roundSampleCount >= Math.max(MIN_ROUND_SAMPLE_COUNT, getSize())) {
             double maxFactor = wasRecentlyShed ? SLOW_GROWTH_FACTOR : MAX_ROUND_FACTOR;
             finishRound(isLimiting ? maxFactor : 1);
@@ -141,8 +138,7 @@ final class WindowSize {
         double factor = Math.min(linkFactor, queueFactor);
         // Below saturation, latency grows more slowly than the size.
         double change = Math.min(linkFactor > 1 ? linkFactor * linkFactor : linkFactor, queueFactor);
-        double minGrowth = hasSpareCredit ? MAX_ROUND_FACTOR : SLOW_GROWTH_FACTOR;
-        startRound(Math.min(maxFactor, wasDemandUnmet ? Math.max(change, minGrowth) : change));
+        startRound(Math.min(maxFactor, wasDemandUnmet ? Math.max(change, SLOW_GROWTH_FACTOR) : change));
         deferredFactor = wasDemandUnmet ? factor : 1;
     }
 
@@ -151,7 +147,6 @@ final class WindowSize {
         deferredFactor = 1;
         round++;
         isDemandUnmet = true;
-        hasSpareCredit = true;
         roundLatencySumNanos = 0;
         roundQueueSumNanos = 0;
         roundSampleCount = 0;

@@ -1,5 +1,7 @@
 package io.varve.client.internal.routing;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.client.internal.flow.DeadlineQueue;
@@ -24,6 +26,9 @@ public final class RouteMonitor {
     private static final int REFRESHES_PER_AGE = 32;
     private static final int PROBES_PER_AGE = 6;
 
+    private static final int LATENCIES_PER_PROBE_DELAY = 4;
+    private static final long MAX_PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Key(Router.Selection selection, boolean hasFailed) {}
 
     private record State(boolean isSuspected, boolean isUnreachable, boolean isLeaderReplaced) {}
@@ -37,6 +42,12 @@ public final class RouteMonitor {
     @GuardedBy("this")
     private int callCount;
 
+    @GuardedBy("this")
+    private final Multiset<NodeState> callCountsByNode = HashMultiset.create();
+
+    /** That of all nodes, because a light client has few samples of each. Concurrent updates may lose a sample. */
+    private volatile long meanMutationNanos;
+
     public RouteMonitor(Router router, DeadlineQueue deadlines) {
         this.router = router;
         this.deadlines = deadlines;
@@ -49,7 +60,30 @@ public final class RouteMonitor {
         watch.startTimes.put(call, startNanos);
         watch.latestStartNanos = Math.max(watch.latestStartNanos, startNanos);
         callCount++;
+        callCountsByNode.add(selection.node());
         return () -> removeCall(watch, call);
+    }
+
+    /** Records the latency of an attempt that got a final response. */
+    public void recordLatency(Router.Selection selection, long latencyNanos) {
+        if (selection.isMutation()) {
+            long meanNanos = meanMutationNanos;
+            meanMutationNanos = meanNanos == 0 ? latencyNanos : meanNanos + (latencyNanos - meanNanos) / 8;
+        }
+    }
+
+    /**
+     * Returns the silence of a node after which {@code selection}'s attempt is a reason to probe it. A mutation waits for the store,
+     * so the silence means little unless it is far longer than usual or many calls wait. Probes would otherwise outnumber commits.
+     */
+    @GuardedBy("this")
+    private long computeProbeDelay(Router.Selection selection) {
+        return !selection.isMutation() || callCountsByNode.count(selection.node()) >= BUSY_CALL_COUNT
+                ? NodeState.PROBE_DELAY_NANOS
+                : Longs.constrainToRange(
+                        LATENCIES_PER_PROBE_DELAY * meanMutationNanos,
+                        NodeState.PROBE_DELAY_NANOS,
+                        MAX_PROBE_DELAY_NANOS);
     }
 
     private Watch startWatch(Key key) {
@@ -61,6 +95,7 @@ public final class RouteMonitor {
     private synchronized void removeCall(Watch watch, Waiter call) {
         watch.startTimes.remove(call);
         callCount--;
+        callCountsByNode.remove(watch.key.selection().node());
     }
 
     private State readState(Router.Selection selection) {
@@ -90,8 +125,10 @@ public final class RouteMonitor {
         Router.Selection selection = watch.key.selection();
         long firstStartNanos = watch.startTimes.values().iterator().next();
         long ageNanos = nowNanos - watch.latestStartNanos;
-        long probeIntervalNanos = Math.max(NodeState.PROBE_DELAY_NANOS, ageNanos / PROBES_PER_AGE);
-        if (!watch.key.hasFailed() && selection.node().checkResponsiveness(firstStartNanos, nowNanos)) {
+        long probeDelayNanos = computeProbeDelay(selection);
+        long probeIntervalNanos = Math.max(probeDelayNanos, ageNanos / PROBES_PER_AGE);
+        if (!watch.key.hasFailed()
+                && selection.node().checkResponsiveness(firstStartNanos, nowNanos, probeDelayNanos)) {
             router.probeNode(selection.node(), selection.shard(), probeIntervalNanos);
         }
         // Thousands of workers may each be waiting with one request, and must not overload the standby together.
@@ -100,7 +137,8 @@ public final class RouteMonitor {
             router.refreshRoute(
                     selection,
                     Longs.constrainToRange(ageNanos / REFRESHES_PER_AGE, minRefreshNanos, MAX_REFRESH_NANOS));
-        } else if (selection.leader() != null && nowNanos - firstStartNanos >= STANDBY_PROBE_AGE_NANOS) {
+        } else if (selection.leader() != null
+                && nowNanos - firstStartNanos >= Math.max(STANDBY_PROBE_AGE_NANOS, probeDelayNanos)) {
             // A leader that is partitioned from its peers answers probes and does not know that it was replaced.
             router.refreshRoute(selection, Math.max(minRefreshNanos, probeIntervalNanos));
         }

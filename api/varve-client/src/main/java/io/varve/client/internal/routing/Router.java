@@ -35,6 +35,10 @@ public final class Router {
             return latency == node.getLatency(Requests.Kind.MUTATION, true);
         }
 
+        boolean isMutation() {
+            return isUpload() || latency == node.getLatency(Requests.Kind.MUTATION, false);
+        }
+
         public boolean isLeaderSuspected() {
             return leader != null && leader.isSuspected();
         }
@@ -167,6 +171,14 @@ public final class Router {
 
     /** Returns the first usable node after {@code failedNode} in cyclic order. One that has just restarted comes last. */
     private NodeState selectNextNode(@Nullable NodeState failedNode, @Nullable NodeState excludedNode) {
+        NodeState first = shardMap.getNodes().get(0);
+        // The usual case, which must not cost a visit of all nodes.
+        if (failedNode == null
+                && first != excludedNode
+                && !first.isSuspected()
+                && first.isWarm(deadlines.getTimeNanos())) {
+            return first;
+        }
         List<NodeState> nodes = detours.listNodes(deadlines.getTimeNanos(), excludedNode);
         int startIndex = failedNode == null ? 0 : nodes.indexOf(failedNode) + 1;
         NodeState selected = null;
@@ -198,7 +210,7 @@ public final class Router {
         NodeState standby = detours.findStandby(shardMap.getRoute(selection.shard()));
         NodeState source =
                 standby == null || standby.isSuspected() ? selectNextNode(standby, selection.leader()) : standby;
-        source.checkResponsiveness(0, deadlines.getTimeNanos());
+        source.checkResponsiveness(0, deadlines.getTimeNanos(), NodeState.PROBE_DELAY_NANOS);
         probeNode(source, selection.shard(), intervalNanos);
     }
 
