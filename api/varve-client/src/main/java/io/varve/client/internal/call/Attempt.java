@@ -1,5 +1,6 @@
 package io.varve.client.internal.call;
 
+import io.varve.client.internal.flow.CreditWait;
 import io.varve.client.internal.routing.Router;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
@@ -20,8 +21,7 @@ final class Attempt {
     /** The time from the request for its credit until this attempt. */
     long creditWaitNanos;
 
-    /** Whether its credit was granted while no other request waited for one. */
-    boolean hasPromptCredit;
+    CreditWait creditWait = CreditWait.NONE;
 
     volatile @Nullable CompletableFuture<Response> call;
 

@@ -1,6 +1,7 @@
 package io.varve.client.internal.call;
 
 import com.google.common.primitives.Longs;
+import io.varve.client.internal.flow.CreditWait;
 import io.varve.client.internal.flow.LatencyEstimator;
 import io.varve.client.internal.flow.RetryBudget;
 import io.varve.client.internal.flow.Window;
@@ -27,8 +28,6 @@ final class AttemptScheduler {
     private static final long FIRST_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long TRANSFER_NANOS_PER_BYTE = 200;
-    private static final long MAX_PROMPT_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
     private static final int MAX_LOSS_RESEND_COUNT = 2;
     private static final int SHED_MARGIN_LATENCY_COUNT = 4;
 
@@ -105,7 +104,7 @@ final class AttemptScheduler {
 
     /** Keeps the credit that {@code creditRequest} has got for the next {@link #selectAttempt}. */
     void recordCredit(Attempt creditRequest, Response grant) {
-        creditRequest.hasPromptCredit = !grant.getRequiresCredit();
+        creditRequest.creditWait = grant.getRequiresCredit() ? CreditWait.QUEUED : CreditWait.PROMPT;
         if (latestAttempt != null && latestAttempt.isCreditRequest) {
             grantedRequest = creditRequest;
         }
@@ -120,7 +119,7 @@ final class AttemptScheduler {
                 : creditRequest.selection;
         Attempt attempt = new Attempt(selection, nowNanos, creditRequest.isClaimed);
         attempt.creditWaitNanos = nowNanos - creditRequest.sendNanos;
-        attempt.hasPromptCredit = creditRequest.hasPromptCredit && attempt.creditWaitNanos <= MAX_PROMPT_CREDIT_NANOS;
+        attempt.creditWait = creditRequest.creditWait;
         startAttempt(attempt);
         return attempt;
     }
@@ -175,7 +174,7 @@ final class AttemptScheduler {
             permit.recordCompletion(
                     attempt.sendNanos - attempt.creditWaitNanos,
                     TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()),
-                    attempt.hasPromptCredit);
+                    attempt.creditWait);
         } else if (needsPermit()) {
             context.flow().recordUnlimitedCompletion(latency, request.getDatabase());
         }

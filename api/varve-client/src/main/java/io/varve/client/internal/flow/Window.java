@@ -70,8 +70,8 @@ public final class Window {
         }
 
         /** Records that the attempt sent at {@code sendNanos} got a final response, after {@code queueNanos} in a queue of the node. */
-        public void recordCompletion(long sendNanos, long queueNanos, boolean hadPromptCredit) {
-            recordPermitCompletion(this, sendNanos, queueNanos, hadPromptCredit);
+        public void recordCompletion(long sendNanos, long queueNanos, CreditWait creditWait) {
+            recordPermitCompletion(this, sendNanos, queueNanos, creditWait);
         }
 
         /** Passes the permit on, or leaves the queue. It must be called once. */
@@ -133,8 +133,9 @@ public final class Window {
             return null;
         }
         Permit permit = new Permit(database, startNanos, deadlineNanos, requestCount++, sender);
-        // With one spare permit, a new call need not wait for a call of the backlog to end.
-        if (activeCount <= size.getSize() && recentCalls.isEmpty()) {
+        // With spare permits, a new call need not wait for a call of the backlog to end.
+        int spareCount = backlog.isEmpty() || isBacklogTurn() ? 1 : 2;
+        if (activeCount < size.getSize() + spareCount && recentCalls.isEmpty()) {
             grantPermit(permit);
         } else {
             recentCalls.add(permit);
@@ -192,12 +193,12 @@ public final class Window {
     }
 
     private synchronized void recordPermitCompletion(
-            Permit permit, long sendNanos, long queueNanos, boolean hadPromptCredit) {
+            Permit permit, long sendNanos, long queueNanos, CreditWait creditWait) {
         size.recordCompletion(
                 permit.grantRound,
                 sendNanos,
                 queueNanos,
-                hadPromptCredit,
+                creditWait,
                 deadlines.getTimeNanos(),
                 hasWaitingCalls(),
                 !recentCalls.isEmpty());

@@ -21,6 +21,7 @@ final class WindowSize {
 
     private static final double MAX_ROUND_FACTOR = 2;
     private static final double SLOW_GROWTH_FACTOR = 1.1;
+    private static final double QUEUED_CREDIT_DECREASE = 0.5;
     private static final long SHED_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private double size = INITIAL_SIZE;
@@ -73,7 +74,7 @@ final class WindowSize {
             long sendRound,
             long sendNanos,
             long queueNanos,
-            boolean hadPromptCredit,
+            CreditWait creditWait,
             long nowNanos,
             boolean isLimiting,
             boolean hasRecentCalls) {
@@ -82,8 +83,11 @@ final class WindowSize {
             startRound(deferredFactor);
         }
         boolean wasRecentlyShed = nowNanos - lastShedNanos < SHED_MEMORY_NANOS;
-        // A node that grants credits limits its load itself, so a prompt one shows that it has capacity.
-        if ((size < INITIAL_SIZE || (hadPromptCredit && hasRecentCalls)) && !wasRecentlyShed) {
+        // A node that grants credits limits its load itself, and sheds nothing that would limit the size.
+        if (creditWait == CreditWait.QUEUED && size > INITIAL_SIZE) {
+            size = Math.max(INITIAL_SIZE, size - QUEUED_CREDIT_DECREASE);
+        }
+        if ((size < INITIAL_SIZE || (creditWait == CreditWait.PROMPT && hasRecentCalls)) && !wasRecentlyShed) {
             size++;
         }
         if (sendRound != round) {
