@@ -39,7 +39,7 @@ final class WindowSize {
     /** The decrease that the last round omitted for that reason. It applies as soon as no recent call waits. */
     private double deferredFactor = 1;
 
-    /** The size and the latency at the start of the current series of decreases. The size is zero outside of one. */
+    /** The size at the start of the current series of decreases, and its highest latency. The size is zero outside of one. */
     private double referenceSize;
 
     private double referenceLatencyNanos;
@@ -129,6 +129,9 @@ final class WindowSize {
         } else if (referenceSize == 0) {
             referenceSize = size;
             referenceLatencyNanos = latencyNanos;
+        } else {
+            // One round has few samples, so the first may have been fast by chance.
+            referenceLatencyNanos = Math.max(referenceLatencyNanos, latencyNanos);
         }
 
         double queueFactor = queueNanos == 0
