@@ -41,6 +41,9 @@ final class CreditGate {
 
     private static final long MIN_LIMIT_BYTES = 512 << 10;
 
+    /** A host that withholds CPU time makes responses late at any load, so only sheds reduce the limit below an ordinary leader's need. */
+    private static final long MIN_LATE_LIMIT_BYTES = 4 << 20;
+
     /** After this time without a queue, the limit no longer describes the node. */
     private static final long LIMIT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -164,7 +167,11 @@ final class CreditGate {
         synchronized (this) {
             // A limit that grew while no request waited would not hold back a burst.
             if (hasQueue || isShed) {
-                limitBytes += isShed ? -2 * credit.byteCount() : (isLate ? -1 : 1) * credit.byteCount() / 2;
+                if (isShed) {
+                    limitBytes -= 2 * credit.byteCount();
+                } else {
+                    limitBytes += (isLate && limitBytes > MIN_LATE_LIMIT_BYTES ? -1 : 1) * credit.byteCount() / 2;
+                }
                 lastQueueNanos = environment.nanoTime();
             }
         }

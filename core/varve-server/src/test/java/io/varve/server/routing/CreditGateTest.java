@@ -51,7 +51,7 @@ class CreditGateTest {
 
         environment.runFor(Duration.ofMillis(4300));
 
-        assertThat(requestCount).isBetween(40, 80);
+        assertThat(requestCount).isBetween(150, 250);
         assertThat(commits)
                 .filteredOn(commit -> Failures.hasCode(commit.getNow(PROMPT), FailureCode.OVERLOADED))
                 .hasSize(500 - requestCount);

@@ -131,7 +131,7 @@ final class WindowSize {
             referenceLatencyNanos = latencyNanos;
         } else {
             // One round has few samples, so the first may have been fast by chance.
-            referenceLatencyNanos = Math.max(referenceLatencyNanos, latencyNanos);
+            referenceLatencyNanos = Math.max(referenceLatencyNanos, (double) latencyNanos);
         }
 
         double queueFactor = queueNanos == 0
