@@ -87,6 +87,7 @@ final class NodeReports {
         private long sendMillis = -POLL_INTERVAL_MILLIS;
         private long replyMillis = -MAX_AGE_MILLIS;
         private long lastSaturatedMillis;
+        private long linkMeasuredMillis = -LINK_MEASUREMENT_MILLIS;
         private boolean isPending;
         private final KeyCheck readCheck = new KeyCheck(keyMonitor::probeKey);
         private final KeyCheck writeCheck = new KeyCheck(keyMonitor::probeWrite);
@@ -149,7 +150,10 @@ final class NodeReports {
 
         /** Returns whether it is too early to tell if {@link #isLimitedByLink}. */
         boolean isMeasuringLink() {
-            return report.getLinkQueued() && outlierMillis < LINK_MEASUREMENT_MILLIS && !hasSlowHost();
+            return report.getLinkQueued()
+                    && outlierMillis < LINK_MEASUREMENT_MILLIS
+                    && loop.getUptimeMillis() - linkMeasuredMillis >= LINK_MEASUREMENT_MILLIS
+                    && !hasSlowHost();
         }
 
         private void updateHostDelay() {
@@ -173,6 +177,7 @@ final class NodeReports {
                     report = response.getPeer().getReport();
                     replyMillis = loop.getUptimeMillis();
                     roundTripMillis = replyMillis - sendMillis;
+                    linkMeasuredMillis = report.getLinkSaturated() ? replyMillis : linkMeasuredMillis;
                     readCheck.updateKey(report.getUnreadableKey());
                     writeCheck.updateKey(report.getUnwritableKey());
                 }
