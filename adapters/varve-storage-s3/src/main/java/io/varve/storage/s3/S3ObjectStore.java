@@ -25,7 +25,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 adapter for one endpoint. It sends each request once; retries are the caller's (R1). */
@@ -35,12 +37,14 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     private final S3Location location;
     private final BucketClient client;
     private final AtomicBoolean hasEchoedChecksum;
+    private final KeyPacer pacer;
 
     S3ObjectStore(S3Location location, BucketClient client) {
-        this(location, client, new AtomicBoolean());
+        this(location, client, new AtomicBoolean(), new KeyPacer(System::nanoTime));
     }
 
-    private S3ObjectStore(S3Location location, BucketClient client, AtomicBoolean hasEchoedChecksum) {
+    private S3ObjectStore(S3Location location, BucketClient client, AtomicBoolean hasEchoedChecksum, KeyPacer pacer) {
+        this.pacer = pacer;
         this.location = location;
         this.client = client;
         this.hasEchoedChecksum = hasEchoedChecksum;
@@ -48,7 +52,7 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
 
     @Override
     public <T> CompletableFuture<T> runOnOneConnection(Function<ObjectStore, CompletableFuture<T>> requests) {
-        return client.leaseConnection(leased -> requests.apply(new S3ObjectStore(location, leased, hasEchoedChecksum)));
+        return client.leaseConnection(leased -> requests.apply(new S3ObjectStore(location, leased, hasEchoedChecksum, pacer)));
     }
 
     @Override
@@ -103,8 +107,14 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     private CompletableFuture<WriteResult> putObject(
             String key, String conditionHeader, String conditionValue, ObjectBody body) {
         StoreKeys.checkKey(key);
-        return client.sendPut(requests -> requests.createPut(key, conditionHeader, conditionValue, body))
-                .thenApply(response -> {
+        Supplier<CompletableFuture<HttpReply>> put =
+                () -> client.sendPut(requests -> requests.createPut(key, conditionHeader, conditionValue, body));
+        long delayNanos = pacer.getDelayNanos(key);
+        CompletableFuture<HttpReply> reply = delayNanos == 0
+                ? put.get()
+                : CompletableFuture.supplyAsync(put, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run))
+                        .thenCompose(Function.identity());
+        return reply.thenApply(response -> {
                     WriteResult result = S3Responses.parsePut(response);
                     if (result instanceof WriteResult.Applied) {
                         checkEchoedChecksum(response, S3Requests.encodeChecksum(body));
@@ -112,7 +122,8 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
                     return result;
                 })
                 .exceptionally(failure -> StorageException.wrapFailure("S3 write of " + key, failure)
-                        .toWriteResult());
+                        .toWriteResult())
+                .whenComplete((result, failure) -> pacer.recordResult(key, result));
     }
 
     /** Some compatible servers echo no checksum. Once this one has, a reply without it is not from the store. */
