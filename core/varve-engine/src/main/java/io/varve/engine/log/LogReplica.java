@@ -55,6 +55,7 @@ public final class LogReplica {
     private final MemoryPool memoryPool;
     private final ReplicaMemory memory;
     private final SharedBarrier catchUpBarrier;
+    private final SharedBarrier pollBarrier;
 
     // Records are applied only on demand, so a standby spends no CPU time on those that a checkpoint covers first.
     private @Nullable Index index;
@@ -62,6 +63,8 @@ public final class LogReplica {
     private int appliedSectionCount;
 
     private long takenIndexCount;
+    private long quietPosition = -1;
+    private long quietSinceNanos;
     private OptionalLong lastUpdateNanos = OptionalLong.empty();
 
     /** Creates a replica without a memory limit, for a process that opens few shards at a time. */
@@ -76,6 +79,7 @@ public final class LogReplica {
         this.indexCache = indexCache;
         this.walker = new LogWalker(log, streams, tail, memory);
         this.catchUpBarrier = SharedBarrier.newSerialBarrier(log.store(), () -> walker.walkToEnd(isStreaming()));
+        this.pollBarrier = SharedBarrier.newSerialBarrier(log.store(), walker::pollToEnd);
     }
 
     /** Reads the store until the replica holds every section that is durable now. */
@@ -97,6 +101,16 @@ public final class LogReplica {
         if (walk == unusedWalk) {
             unusedWalk = null;
         }
+    }
+
+    /** Returns the time since a call first found the current {@link #getEndPosition}. */
+    public long getQuietNanos() {
+        long nowNanos = log.store().getEnvironment().nanoTime();
+        if (quietPosition != getEndPosition()) {
+            quietPosition = getEndPosition();
+            quietSinceNanos = nowNanos;
+        }
+        return nowNanos - quietSinceNanos;
     }
 
     public Root getRoot() {
@@ -171,12 +185,21 @@ public final class LogReplica {
 
     /** Reads a state that includes every section that is durable now. */
     public <T> CompletableFuture<T> readLatest(Function<IndexView, T> reader) {
+        return readAfterWalk(catchUpBarrier, reader);
+    }
+
+    /** Like {@link #readLatest}, but cheaper. If the store has lost a segment, the state can be up to a minute old (S15). */
+    public <T> CompletableFuture<T> pollLatest(Function<IndexView, T> reader) {
+        return readAfterWalk(pollBarrier, reader);
+    }
+
+    private <T> CompletableFuture<T> readAfterWalk(SharedBarrier walk, Function<IndexView, T> reader) {
         long initialTakenCount = takenIndexCount;
         return walker.awaitFirstRoot().thenCompose(ignored -> {
             // This result may be outdated and is discarded. The read loads index pages while the log is walked.
             CompletableFuture.runAsync(
                     () -> getIndex().read(reader), log.store().getEventLoop());
-            return catchUp()
+            return walk.awaitCheck()
                     .thenRun(() -> checkIndexNotTaken(initialTakenCount))
                     .thenCompose(caughtUp -> readIndex(reader));
         });
@@ -304,7 +327,7 @@ public final class LogReplica {
 
     /** Frees the sections after the checkpoint, unless a catch-up or a takeover depends on them. Returns whether it did. */
     public boolean tryDiscardTail() {
-        if (!catchUpBarrier.isIdle() || takeoverCount > 0) {
+        if (!catchUpBarrier.isIdle() || !pollBarrier.isIdle() || takeoverCount > 0) {
             return false;
         }
         tail.clear();

@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class LogWalker {
     private record StreamTail(long slot, boolean isEnd) {}
 
+    private interface TailSearch {
+        CompletableFuture<Long> findTail(StreamReader reader, long knownSlot);
+    }
+
     private final ShardLog log;
     private final Streams streams;
     private final LogTail tail;
@@ -54,12 +58,21 @@ final class LogWalker {
 
     /** Reads every section that is durable now. {@code isStreaming} tells whether the leader keeps the tail current. */
     CompletableFuture<Void> walkToEnd(boolean isStreaming) {
+        return walkToEnd((reader, nextSlot) -> reader.findTail(nextSlot, isStreaming));
+    }
+
+    /** Like {@link #walkToEnd}, with the weaker evidence of {@link StreamReader#pollTail}. */
+    CompletableFuture<Void> pollToEnd() {
+        return walkToEnd(StreamReader::pollTail);
+    }
+
+    private CompletableFuture<Void> walkToEnd(TailSearch search) {
         return awaitFirstRoot().thenCompose(ignored -> {
             Root root = tail.getRoot();
             // No successor had written when this call began if a later root has no claim, or the epoch has not ended.
             CompletableFuture<Void> rootRead = refreshRoot();
             return readClosedExtents(root)
-                    .thenCompose(closed -> readOpenExtent(root, isStreaming))
+                    .thenCompose(closed -> readOpenExtent(root, search))
                     .thenCompose(end ->
                             rootRead.thenRun(() -> end.ifPresent(slot -> tail.endEpoch(root.epoch(), slot))))
                     .thenApply(read -> tail.getRoot().epoch().equals(root.epoch()))
@@ -93,7 +106,7 @@ final class LogWalker {
     }
 
     /** Returns the slot before which the epoch of {@code root} has ended, if it has (S3). */
-    private CompletableFuture<OptionalLong> readOpenExtent(Root root, boolean isStreaming) {
+    private CompletableFuture<OptionalLong> readOpenExtent(Root root, TailSearch search) {
         LogExtent extent = root.findOpenExtent();
         if (extent == null || tail.findRelease() != null) {
             return CompletableFuture.completedFuture(tail.findReleasedEnd());
@@ -101,7 +114,7 @@ final class LogWalker {
         long nextSlot = tail.getNextSlot(extent);
         return callReader(
                         extent,
-                        reader -> reader.findTail(nextSlot, isStreaming)
+                        reader -> search.findTail(reader, nextSlot)
                                 .thenApply(slot -> new StreamTail(slot, reader.endsAt(slot))))
                 .thenCompose(streamTail -> readExtent(extent, streamTail.slot()).thenApply(ignored -> {
                     checkReached(extent, tail.getDiscardedPosition());

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One read from this process's copy of a shard's log. After {@link #submit}, it is confined to the event loop. */
 final class ReplicaWork extends RequestWork {
-    private static final long STORE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** A watch of a quiet shard polls less often, up to once in its waiting time. */
+    private static final int QUIET_TIME_PER_POLL = 8;
 
     /** {@code missingPosition} is one that the caller has seen and the state lacks, which may only be behind. */
     private record Answer(
@@ -49,6 +52,10 @@ final class ReplicaWork extends RequestWork {
 
     @Override
     void start() {
+        if (!trustsStandby && Requests.getWaitNanos(request) > 0) {
+            pollStore();
+            return;
+        }
         if (!trustsStandby || lease.hasExpired() || !role.useReplica().isStreaming()) {
             readFromStore();
             return;
@@ -61,6 +68,17 @@ final class ReplicaWork extends RequestWork {
                 continueOrReply(answer, null);
             } else if (error != null && Futures.unwrapCause(error) instanceof LeadershipLostException) {
                 reply.complete(Operations.describeError(error));
+            } else {
+                readFromStore();
+            }
+        });
+    }
+
+    /** A waiting watch is repeated for ever. It returns consecutive versions, and so does not depend on finding the latest. */
+    private void pollStore() {
+        role.useReplica().pollLatest(view -> answerQuery(view, null)).whenComplete((answer, error) -> {
+            if (error == null && answer.missingPosition() == null && !answer.response().hasFailure()) {
+                continueOrReply(answer, null);
             } else {
                 readFromStore();
             }
@@ -104,7 +122,8 @@ final class ReplicaWork extends RequestWork {
                     .whenComplete(this::continueOrReply);
         } else if (isUnchanged(answer.response())) {
             // Without a leader a watcher polls the store, at a rate that this bounds.
-            long delayNanos = Math.min(Requests.getWaitNanos(request), STORE_POLL_INTERVAL_NANOS);
+            long intervalNanos = Math.max(MIN_POLL_INTERVAL_NANOS, role.useReplica().getQuietNanos() / QUIET_TIME_PER_POLL);
+            long delayNanos = Math.min(Requests.getWaitNanos(request), trustsStandby ? MIN_POLL_INTERVAL_NANOS : intervalNanos);
             eventLoop.schedule(delayNanos, () -> reply.complete(answer.response()));
         } else {
             reply.complete(answer.response());

@@ -25,6 +25,8 @@ public final class StreamReader {
     /** A running node ends a stream with a failed zone well within this time. */
     private static final long UNDECIDED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(18);
 
+    private static final long MAX_LISTING_AGE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     /**
      * The sections of one epoch in a range of slots.
      *
@@ -36,6 +38,8 @@ public final class StreamReader {
     private final TailWalker walker;
     private final boolean isReadOnly;
     private final SharedBarrier tailBarrier;
+    private final SharedBarrier pollBarrier;
+    private @Nullable Long listedNanos;
     private @Nullable CompletableFuture<Long> sealing;
 
     /** A walk waits for this, because the end that a seal publishes answers it without a request (I4). */
@@ -49,6 +53,7 @@ public final class StreamReader {
         this.walker = new TailWalker(view, isReadOnly);
         this.isReadOnly = isReadOnly;
         this.tailBarrier = SharedBarrier.newSerialBarrier(store, this::walkToDecidedTail);
+        this.pollBarrier = SharedBarrier.newSerialBarrier(store, this::probeOrWalkToTail);
     }
 
     /**
@@ -64,6 +69,27 @@ public final class StreamReader {
         addKnownSlot(knownSlot, isRecent);
         return (view.hasEnded() ? CompletableFuture.allOf() : tailBarrier.awaitCheck())
                 .thenApply(ignored -> view.getDurableSlot());
+    }
+
+    /**
+     * Like {@link #findTail}, but it lists the tail only once a minute, because a listing costs as much as twelve reads. In between, a
+     * lost segment that the record does not cover hides the later ones (S15).
+     */
+    public CompletableFuture<Long> pollTail(long knownSlot) {
+        addKnownSlot(knownSlot, false);
+        return view.hasEnded() || !isListingRecent()
+                ? findTail(knownSlot, false)
+                : pollBarrier.awaitCheck().thenApply(ignored -> view.getDurableSlot());
+    }
+
+    private boolean isListingRecent() {
+        return listedNanos != null && view.store.getEnvironment().nanoTime() - listedNanos < MAX_LISTING_AGE_NANOS;
+    }
+
+    private CompletableFuture<Void> probeOrWalkToTail() {
+        return walker.probeTail()
+                .exceptionally(error -> false)
+                .thenCompose(isFound -> isFound ? CompletableFuture.allOf() : tailBarrier.awaitCheck());
     }
 
     /** Stops the writer, and returns the published end of the stream. The parameters are those of {@link #findTail}. */
@@ -139,7 +165,10 @@ public final class StreamReader {
     private CompletableFuture<Void> walkToDecidedTail() {
         return sealWait.thenCompose(ignored -> view.hasEnded() ? CompletableFuture.allOf() : walker.walkToTail())
                 .exceptionallyCompose(this::resolveUndecidedSlot)
-                .thenRun(() -> undecidedSinceNanos = null);
+                .thenRun(() -> {
+                    undecidedSinceNanos = null;
+                    listedNanos = view.store.getEnvironment().nanoTime();
+                });
     }
 
     /** S10: only a published end decides a slot on which the available zones disagree. Other errors are passed on. */
@@ -169,6 +198,6 @@ public final class StreamReader {
     }
 
     boolean isIdle() {
-        return tailBarrier.isIdle();
+        return tailBarrier.isIdle() && pollBarrier.isIdle();
     }
 }

@@ -66,6 +66,13 @@ final class TailWalker {
         return walk.run(getInitialState()).whenComplete((ignored, error) -> walk.listingStore.close());
     }
 
+    /** Advances the view's durable slot to the first gap, without a listing. Returns false if that gap was trimmed (S4). */
+    CompletableFuture<Boolean> probeTail() {
+        return view.refreshRecord()
+                .thenCompose(ignored -> view.walkSlots(view.slots::probeSlot, QUIET_BATCH_SIZE))
+                .thenCompose(gapSlot -> view.refreshRecord().thenApply(read -> view.getTrimSlot() <= gapSlot));
+    }
+
     private State getInitialState() {
         return isNearTail ? State.PROBING : State.LOCATING;
     }
