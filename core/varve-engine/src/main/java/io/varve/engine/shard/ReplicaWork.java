@@ -77,7 +77,9 @@ final class ReplicaWork extends RequestWork {
     /** A waiting watch is repeated for ever. It returns consecutive versions, and so does not depend on finding the latest. */
     private void pollStore() {
         role.useReplica().pollLatest(view -> answerQuery(view, null)).whenComplete((answer, error) -> {
-            if (error == null && answer.missingPosition() == null && !answer.response().hasFailure()) {
+            if (error == null
+                    && answer.missingPosition() == null
+                    && !answer.response().hasFailure()) {
                 continueOrReply(answer, null);
             } else {
                 readFromStore();
@@ -122,8 +124,10 @@ final class ReplicaWork extends RequestWork {
                     .whenComplete(this::continueOrReply);
         } else if (isUnchanged(answer.response())) {
             // Without a leader a watcher polls the store, at a rate that this bounds.
-            long intervalNanos = Math.max(MIN_POLL_INTERVAL_NANOS, role.useReplica().getQuietNanos() / QUIET_TIME_PER_POLL);
-            long delayNanos = Math.min(Requests.getWaitNanos(request), trustsStandby ? MIN_POLL_INTERVAL_NANOS : intervalNanos);
+            long intervalNanos =
+                    Math.max(MIN_POLL_INTERVAL_NANOS, role.useReplica().getQuietNanos() / QUIET_TIME_PER_POLL);
+            long delayNanos =
+                    Math.min(Requests.getWaitNanos(request), trustsStandby ? MIN_POLL_INTERVAL_NANOS : intervalNanos);
             eventLoop.schedule(delayNanos, () -> reply.complete(answer.response()));
         } else {
             reply.complete(answer.response());

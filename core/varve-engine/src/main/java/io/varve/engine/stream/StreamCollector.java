@@ -38,6 +38,9 @@ final class StreamCollector {
     /** If every shard writes its checkpoints, a segment is deleted well within this time. */
     private static final long REDACTION_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
 
+    /** A listing of all streams of a large cluster has about as many pages. */
+    private static final int MAX_SINGLY_LISTED_STREAM_COUNT = 256;
+
     /** Waits until no stream has content of {@code shard} at or below its slot in {@code lastSlotsByStream}. */
     private record DeletionWait(
             int shard, Map<Long, Long> lastSlotsByStream, long startNanos, CompletableFuture<Void> result) {
@@ -141,7 +144,7 @@ final class StreamCollector {
         nextDeletionsByShard.clear();
         // A listing that overlaps a redaction has outdated sizes.
         boolean mayRedact = redaction.isDone();
-        SlotListing.listSlots(store, StreamLayout.SLOT_PREFIX, maxListedSlotCount)
+        listStreams(!deletions.isEmpty() || !deletionWaits.isEmpty())
                 .whenComplete((listings, error) -> {
                     // A zone that was not listed can hold later segments than the others.
                     if (error == null
@@ -163,6 +166,23 @@ final class StreamCollector {
                     }
                     scheduleRound();
                 });
+    }
+
+    /** Every leader watches a few streams. If each listed all streams, the listings would grow with the square of their number. */
+    private CompletableFuture<List<SlotListing>> listStreams(boolean awaitsDeletion) {
+        boolean needsAllStreams = awaitsDeletion
+                || watchesAllStreams
+                || watchedStreamIds.size() > MAX_SINGLY_LISTED_STREAM_COUNT
+                || !logStores.isEmpty()
+                || watchedStreamIds.stream().anyMatch(StreamLayout::isZonal);
+        return needsAllStreams
+                ? SlotListing.listSlots(store, StreamLayout.SLOT_PREFIX, maxListedSlotCount)
+                : Futures.collectResults(watchedStreamIds.stream()
+                                .map(id -> SlotListing.listSlots(
+                                        store, StreamLayout.getSlotPrefix(id), maxListedSlotCount))
+                                .toList())
+                        .thenApply(listings ->
+                                listings.stream().flatMap(List::stream).toList());
     }
 
     private boolean isWatched(SlotListing listing) {
