@@ -156,9 +156,8 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--min-leaders",
             paramLabel = "N",
-            description =
-                    "The nodes that lead shards even without load. Give all nodes the same value. Default: ${DEFAULT-VALUE}.")
-    private int minLeaderCount = PlacementOptions.DEFAULT.minLeaderCount();
+            description = "Nodes that lead even without load. Default: 8, or a quarter of a larger cluster.")
+    private @Nullable Integer minLeaderCount;
 
     @Option(
             names = "--target-load",
@@ -237,7 +236,13 @@ public final class NodeCommand implements Callable<Integer> {
                 .indexCacheBytes(indexCacheBytes)
                 .diskCacheBytes(diskCacheBytes)
                 .failureTimeout(failureTimeout)
-                .placementOptions(new PlacementOptions(minLeaderCount, targetLoad))
+                .placementOptions(
+                        minLeaderCount == null
+                                ? new PlacementOptions(
+                                        PlacementOptions.DEFAULT.minLeaderCount(),
+                                        /* growsWithCluster= */ true,
+                                        targetLoad)
+                                : new PlacementOptions(minLeaderCount, targetLoad))
                 .engineOptions(EngineOptions.DEFAULT
                         .withLedgerRetention(ledgerRetention)
                         .withWritePolicy(writePolicy)

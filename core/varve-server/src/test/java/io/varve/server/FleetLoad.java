@@ -40,11 +40,17 @@ final class FleetLoad {
     private final VirtualCluster cluster;
     private final RandomGenerator random;
     private final List<VarveClient> clients = new ArrayList<>();
-    private final double[] cumulativeWeights = new double[DATABASE_COUNT];
-    private final CommitResult[] lastCommits = new CommitResult[DATABASE_COUNT];
+    private final double[] cumulativeWeights;
+    private final CommitResult[] lastCommits;
     private long sentCount;
 
     FleetLoad(VirtualCluster cluster) {
+        this(cluster, DATABASE_COUNT);
+    }
+
+    FleetLoad(VirtualCluster cluster, int databaseCount) {
+        cumulativeWeights = new double[databaseCount];
+        lastCommits = new CommitResult[databaseCount];
         this.cluster = cluster;
         random = cluster.environment.getRandom();
         Arrays.setAll(cumulativeWeights, index -> Math.pow(index + 1, -ZIPF_EXPONENT));
@@ -57,7 +63,7 @@ final class FleetLoad {
                     .build());
             Collections.rotate(endpoints, 2);
         }
-        awaitAll(IntStream.range(0, DATABASE_COUNT)
+        awaitAll(IntStream.range(0, databaseCount)
                 .mapToObj(index -> clients.get(0).createDatabaseAsync("tenant" + index))
                 .toList());
     }
@@ -77,7 +83,9 @@ final class FleetLoad {
     }
 
     private int sampleDatabaseIndex() {
-        return -1 - Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[DATABASE_COUNT - 1]));
+        return -1
+                - Arrays.binarySearch(
+                        cumulativeWeights, random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]));
     }
 
     long countUncertainOutcomes() {

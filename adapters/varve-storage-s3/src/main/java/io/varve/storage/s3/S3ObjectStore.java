@@ -24,8 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,8 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
 
     @Override
     public <T> CompletableFuture<T> runOnOneConnection(Function<ObjectStore, CompletableFuture<T>> requests) {
-        return client.leaseConnection(leased -> requests.apply(new S3ObjectStore(location, leased, hasEchoedChecksum, pacer)));
+        return client.leaseConnection(
+                leased -> requests.apply(new S3ObjectStore(location, leased, hasEchoedChecksum, pacer)));
     }
 
     @Override
@@ -112,7 +113,8 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
         long delayNanos = pacer.getDelayNanos(key);
         CompletableFuture<HttpReply> reply = delayNanos == 0
                 ? put.get()
-                : CompletableFuture.supplyAsync(put, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run))
+                : CompletableFuture.supplyAsync(
+                                put, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run))
                         .thenCompose(Function.identity());
         return reply.thenApply(response -> {
                     WriteResult result = S3Responses.parsePut(response);

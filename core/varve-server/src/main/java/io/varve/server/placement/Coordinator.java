@@ -77,7 +77,7 @@ public final class Coordinator {
     private final PeerRequestHandler peerHandler;
     private final ClusterDescriptor statusHeader;
     private final String nodeId;
-    private final int minLeaderCount;
+    private final PlacementOptions options;
     private final long batchMillis;
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -111,23 +111,23 @@ public final class Coordinator {
         this.timedStore = timedStore;
         linkGate = new LinkGate(context.store().getEnvironment());
         nodeId = self.getId();
-        minLeaderCount = options.minLeaderCount();
+        this.options = options;
         batchMillis = MIN_BATCH_MILLIS + shardCount / SHARDS_PER_BATCH_MILLI;
         statusHeader = ClusterDescriptor.newBuilder()
                 .setClusterId(HexFormat.of().toHexDigits(context.store().getClusterId()))
                 .setResponderId(nodeId)
                 .build();
-        view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleUpdate);
+        view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleViewUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
         reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, options.targetLoad(), warmUp);
         keyMonitor = timedStore.getKeyMonitor();
         reports = new NodeReports(loop, keyMonitor);
-        planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);
         uploadCapacity = context.uploadCapacity();
         linkAllowance = context.linkAllowance();
         controllers = new ShardControllers(loop, view, membership, dataTransport, context, shardCount);
-        evictor = new Evictor(loop, view, membership.getHeartbeat(), reports, controllers::hasNewShard);
+        evictor = new Evictor(loop, view, membership.getHeartbeat(), reports, controllers::getNewestEpochAgeMillis);
+        planner = new Planner(loop, view, reports, shardCount, controllers::getNewestEpochAgeMillis);
         announcer = new ShardAnnouncer(loop, view, shardCount);
         handoverSender = new HandoverSender(loop, view, membership);
         evacuator = new ShardEvacuator(loop, view, handoverSender);
@@ -237,6 +237,13 @@ public final class Coordinator {
                 view.getSelf().getId(), ownBudget == Long.MAX_VALUE ? clusterBudget : ownBudget));
     }
 
+    /** The view of a large cluster changes all the time, and no takeover waits for it. So the next tick applies those changes. */
+    private void scheduleViewUpdate() {
+        if (view.getExchangeIntervalMillis() <= 2 * TICK_MILLIS) {
+            scheduleUpdate();
+        }
+    }
+
     private void scheduleUpdate() {
         if (!isUpdateScheduled) {
             isUpdateScheduled = true;
@@ -292,7 +299,9 @@ public final class Coordinator {
                 !placement.hasLeaderOutsideSet() || nowMillis - lastCompleteMillis >= MAX_SETTLE_MILLIS;
         // Under load, a series of joins may be a rolling restart, whose last nodes would get all shards.
         boolean awaitsJoin = placement.isIdle() && view.getMemberChanges().isJoinExpected();
-        if (rank == 0 && isFailoverOver && checkSettled() && !awaitsJoin) {
+        // Among hundreds of nodes something always fails, and the spares take that load.
+        boolean isIndependent = placement.usesSparesAsStandbys() && !placement.isIdle();
+        if (rank == 0 && (isIndependent || (isFailoverOver && checkSettled() && !awaitsJoin))) {
             planner.startMoves(placement);
         }
     }
@@ -362,6 +371,7 @@ public final class Coordinator {
         List<Member> members = view.getLiveMembers();
         List<ShardLeader> leaders = view.getLeaders();
         // A joining node has a partial view, in which it would be a candidate for far too many shards.
+        int minLeaderCount = options.computeMinLeaderCount(members.size(), leaders.size());
         Placement result = new Placement(phase == Phase.JOINING ? List.of() : members, leaders, minLeaderCount);
         status = Suppliers.memoize(() ->
                 ClusterDescriptors.describeCluster(statusHeader, members, leaders, result, view::findVerifiedNode));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,9 @@ final class Evictor {
 
     /** After this long, even the risk of overloading the rest is better than waiting. */
     static final long MAX_IMPAIRMENT_MILLIS = 8000;
+
+    /** Applies if many nodes have a fault. It may still be theirs, as when a rack has lost a route to the store. */
+    private static final long MAX_COMMON_IMPAIRMENT_MILLIS = 60_000;
 
     /** The time in which the planner's moves must relieve an overloaded outlier. */
     private static final long RELIEF_TIMEOUT_MILLIS = 5000;
@@ -51,19 +55,19 @@ final class Evictor {
     private final ClusterView view;
     private final Heartbeat heartbeat;
     private final NodeReports reports;
-    private final Predicate<String> hasNewShard;
+    private final ToLongFunction<String> newestEpochAges;
     private final Map<String, Long> impairmentStartMillis = new HashMap<>();
     private final Map<String, Deferral> deferrals = new HashMap<>();
     private long nextAttemptMillis;
 
-    /** {@code hasNewShard} selects the ids of the nodes that have received a shard recently. */
+    /** {@code newestEpochAges} maps a node's id to the milliseconds since it last received a shard. */
     Evictor(
             ControlLoop loop,
             ClusterView view,
             Heartbeat heartbeat,
             NodeReports reports,
-            Predicate<String> hasNewShard) {
-        this.hasNewShard = hasNewShard;
+            ToLongFunction<String> newestEpochAges) {
+        this.newestEpochAges = newestEpochAges;
         this.loop = loop;
         this.view = view;
         this.heartbeat = heartbeat;
@@ -83,7 +87,12 @@ final class Evictor {
         long nowMillis = loop.getUptimeMillis();
         for (String id : ids) {
             long startMillis = impairmentStartMillis.computeIfAbsent(id, ignored -> nowMillis);
-            if (hasRoom(placement, ids.size()) || nowMillis - startMillis >= MAX_IMPAIRMENT_MILLIS) {
+            // An active node still writes other keys. Its successor would probably need the failing ones for the
+            // takeover.
+            boolean isDue = placement.hasCommonStoreFault() && placement.getCapacity(id) > 0
+                    ? nowMillis - startMillis >= MAX_COMMON_IMPAIRMENT_MILLIS
+                    : hasRoom(placement, ids.size()) || nowMillis - startMillis >= MAX_IMPAIRMENT_MILLIS;
+            if (isDue) {
                 evictAfterStoreCheck(
                         id, "it cannot write to the store", Heartbeat.RECOVERY_MILLIS, () -> view.isStoreImpaired(id));
             }
@@ -96,6 +105,9 @@ final class Evictor {
      * over, so the {@link ShardEvacuator} handles those cases. {@link #evictImpairedNode} judges a total loss.
      */
     void evictNodesWithPartialStoreLoss(Placement placement, Predicate<String> isJudged) {
+        if (placement.hasCommonStoreFault()) {
+            return;
+        }
         List<NodeReports.Entry> affectedEntries = reports.getEntries().stream()
                 .filter(entry -> entry.reportsStoreFault() && !view.isEvicted(entry.node.getId()))
                 .toList();
@@ -133,12 +145,12 @@ final class Evictor {
         List<NodeReports.Entry> outliers = reports.getEntries().stream()
                 .filter(entry -> entry.outlierMillis > 0 || entry.overloadedMillis > 0)
                 .toList();
-        if (outliers.isEmpty() || !hasRoom(placement, outliers.size())) {
+        if (outliers.isEmpty() || placement.hasCommonStoreFault() || !hasRoom(placement, outliers.size())) {
             return;
         }
         outliers.stream()
                 .filter(entry -> placement.getNodeWeight(entry.node.getId()) > 0 && isJudged.test(entry.node.getId()))
-                .filter(entry -> !entry.isMeasuringLink())
+                .filter(entry -> !entry.isMeasuringLink() && entry.getDelayMillis() > reports.getPeerDelayMillis(entry))
                 .filter(entry -> isEvictionDue(entry, placement))
                 .max(Comparator.comparingLong(NodeReports.Entry::getDelayMillis))
                 .ifPresent(this::evictOutlier);
@@ -152,9 +164,10 @@ final class Evictor {
         String id = entry.node.getId();
         boolean hasReliefFailed = entry.outlierMillis >= entry.getReliefDelayMillis() + RELIEF_TIMEOUT_MILLIS;
         if (placement.hasFarMoreLoadThanPeers(id)) {
-            return hasReliefFailed && !hasNewShard.test(id);
+            return hasReliefFailed && newestEpochAges.applyAsLong(id) >= Planner.STAY_MILLIS;
         }
-        return hasReliefFailed || entry.degradedMillis >= MIN_OUTLIER_MILLIS;
+        // A handover to a spare stops no stream, and a wrong guess costs little. So the planner tries that first.
+        return hasReliefFailed || (entry.degradedMillis >= MIN_OUTLIER_MILLIS && !placement.usesSparesAsStandbys());
     }
 
     private void evictOutlier(NodeReports.Entry entry) {

@@ -26,7 +26,7 @@ import java.util.function.IntPredicate;
  * to them. It serves all targets at once, with half of a node's load each, and even its recently moved shards leave. Once all
  * leaders are about equally far above their capacities, none is urgent, so a saturated cluster comes to rest.
  *
- * <p>Capacities are only estimates, and hosts differ. So a <em>strained</em> leader gives half of its load to a calm spare, whatever
+ * <p>Capacities are only estimates, and hosts differ. So a <em>strained</em> leader gives half of its load to a calm spare, and a faulty one all, whatever
  * the goal. That needs none of the caution above, because the spare has no other load to lose.
  *
  * @param leaders the nodes that should lead
@@ -66,13 +66,19 @@ record MovePlan(
         OVERLOADED
     }
 
+    /** The part of a node's load that a spare would serve better. */
+    enum Relief {
+        NONE,
+        HALF,
+        ALL
+    }
+
     /**
      * @param isMoving whether it takes part in a move, or its reports do not show the effect of the last one yet
      * @param mayHaveBacklog whether several nodes were overloaded recently, so that the clients' backlog may raise its load
-     * @param isStrained whether an idle node would serve a part of its load better
      */
     record NodeStatus(
-            Condition condition, boolean acceptsShards, boolean isMoving, boolean mayHaveBacklog, boolean isStrained) {}
+            Condition condition, boolean acceptsShards, boolean isMoving, boolean mayHaveBacklog, Relief relief) {}
 
     record Move(NodeDescriptor donor, NodeDescriptor target, List<ShardLeader> shards) {}
 
@@ -108,8 +114,8 @@ record MovePlan(
         for (Member member : leaders) {
             String id = member.getNode().getId();
             NodeStatus status = statuses.apply(id);
-            if (status.isStrained() && !status.isMoving() && !usedIds.contains(id) && spares.hasNext()) {
-                List<ShardLeader> shards = selectRelief(id);
+            if (status.relief() != Relief.NONE && !status.isMoving() && !usedIds.contains(id) && spares.hasNext()) {
+                List<ShardLeader> shards = selectRelief(id, status.relief());
                 if (!shards.isEmpty()) {
                     moves.add(new Move(member.getNode(), spares.next(), shards));
                 }
@@ -118,11 +124,14 @@ record MovePlan(
     }
 
     /** The heaviest shard stays while there are others. Alone, it tries another host, unless it has just come from one or would fill any. */
-    private List<ShardLeader> selectRelief(String donorId) {
+    private List<ShardLeader> selectRelief(String donorId, Relief relief) {
         List<ShardLeader> shards = placement.getShards().stream()
                 .filter(shard -> shard.getNode().getId().equals(donorId))
                 .sorted(Comparator.comparingLong(placement::getWeight).reversed())
                 .toList();
+        if (relief == Relief.ALL) {
+            return shards;
+        }
         if (shards.size() == 1) {
             boolean fillsAnyNode = (double) placement.getWeight(shards.get(0)) > placement.getCapacity(donorId);
             return fillsAnyNode || wasMovedRecently.test(shards.get(0).getShard()) ? List.of() : shards;

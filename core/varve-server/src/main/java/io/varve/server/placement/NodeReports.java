@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Polls nodes for their reports, and tracks for how long each has been calm, overloaded or an outlier. Confined to the control loop. */
 final class NodeReports {
     private static final long POLL_INTERVAL_MILLIS = 150;
+
+    /** Bounds the planner's requests, which would otherwise make it the slowest leader of a large cluster. */
+    private static final long POLL_MILLIS_PER_NODE = 3;
+
+    private static final long MAX_POLL_INTERVAL_MILLIS = 500;
     private static final long MAX_AGE_MILLIS = 2000;
     private static final long KEY_PROBE_INTERVAL_MILLIS = 1000;
     /** On its shard, on the writer of the log, and on its shard again. */
@@ -117,6 +122,10 @@ final class NodeReports {
             return isCurrent() && strainedMillis >= MIN_STRAIN_MILLIS;
         }
 
+        boolean hasThreadWait() {
+            return getWaitNanos() >= STRAIN_WAIT_NANOS;
+        }
+
         /** Makes its reports show anew whether it is strained, after a change of its load. */
         void clearStrain() {
             strainedMillis = 0;
@@ -166,7 +175,7 @@ final class NodeReports {
         }
 
         private void pollNode() {
-            if (isPending || loop.getUptimeMillis() - sendMillis < POLL_INTERVAL_MILLIS) {
+            if (isPending || loop.getUptimeMillis() - sendMillis < getPollIntervalMillis()) {
                 return;
             }
             isPending = true;
@@ -250,7 +259,7 @@ final class NodeReports {
                     isStarved || isStalled || (isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed()));
             degradedMillis = isDegraded ? degradedMillis + (isStarved ? STARVATION_WEIGHT : 1) * elapsedMillis : 0;
             saturatedMillis = isSaturated ? saturatedMillis + elapsedMillis : 0;
-            boolean isStrained = isOutlier || isOverloaded || (hasLoad && getWaitNanos() >= STRAIN_WAIT_NANOS);
+            boolean isStrained = isOutlier || isOverloaded || (hasLoad && hasThreadWait());
             strainedMillis = Longs.constrainToRange(
                     strainedMillis + (isStrained ? elapsedMillis : -elapsedMillis), 0, MIN_STRAIN_MILLIS);
             calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
@@ -304,6 +313,11 @@ final class NodeReports {
 
     static boolean isOutlier(long delayMillis, long usualMillis) {
         return delayMillis > OUTLIER_FACTOR * usualMillis + OUTLIER_MARGIN_MILLIS;
+    }
+
+    private long getPollIntervalMillis() {
+        return Longs.constrainToRange(
+                POLL_MILLIS_PER_NODE * entries.size(), POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
     }
 
     /** Polls the reporting nodes if that is due. Without {@code isNeeded}, it forgets all nodes. */

@@ -35,6 +35,9 @@ final class Placement {
     /** A spare is cold, so two of them share the load and the backlog of a failed leader. */
     private static final int SPARE_STANDBY_COUNT = 2;
 
+    private static final int MAX_LEADERS_PER_SPARE = 4;
+    private static final int MIN_COMMON_FAULT_COUNT = 3;
+
     private static final double HEAVY_WEIGHT_FACTOR = 1.5;
 
     private final List<Member> members;
@@ -192,6 +195,11 @@ final class Placement {
         return !faultyIds.isEmpty();
     }
 
+    /** Returns whether so many nodes of a large cluster fail to use some keys that the store is the probable cause. */
+    boolean hasCommonStoreFault() {
+        return usesSparesAsStandbys() && faultyIds.size() >= MIN_COMMON_FAULT_COUNT;
+    }
+
     boolean hasStoreFault(String nodeId) {
         return faultyIds.contains(nodeId);
     }
@@ -275,9 +283,9 @@ final class Placement {
      * The leaders together have room for the load of one more. With many leaders, the few standbys of a failed one would have too little of
      * that room, and would be overloaded in turn.
      */
-    private boolean usesSparesAsStandbys() {
+    boolean usesSparesAsStandbys() {
         return setMembers.size() > MAX_STANDBY_COUNT + 1
-                && SPARE_STANDBY_COUNT * leaderSet.getSpares().size() >= setMembers.size();
+                && MAX_LEADERS_PER_SPARE * leaderSet.getSpares().size() >= setMembers.size();
     }
 
     private boolean isQualifiedStandby(String nodeId) {

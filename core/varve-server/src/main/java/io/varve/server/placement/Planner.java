@@ -11,10 +11,12 @@ import io.varve.server.membership.ControlLoop;
 import io.varve.server.placement.MovePlan.Condition;
 import io.varve.server.placement.MovePlan.Move;
 import io.varve.server.placement.MovePlan.NodeStatus;
+import io.varve.server.placement.MovePlan.Relief;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,11 +43,15 @@ final class Planner {
     /** Links are then about three quarters full on average. Those that are saturated differ from moment to moment. */
     private static final double MAX_RELIEF_UTILIZATION = 1.5;
 
+    /** A new leader answers late while its clients connect and its code is compiled. The next spare would do the same. */
+    private static final long WARM_UP_MILLIS = 15_000;
+
     private static final long MOVE_TIMEOUT_MILLIS = 15_000;
 
     private final ControlLoop loop;
     private final ClusterView view;
     private final NodeReports reports;
+    private final ToLongFunction<String> newestEpochAges;
     private final Multiset<String> movingIds = HashMultiset.create();
     private final Map<Integer, String> pendingTargetIds = new HashMap<>();
 
@@ -60,7 +66,14 @@ final class Planner {
     private long lastEpochSum;
     private long failoverEndMillis;
 
-    Planner(ControlLoop loop, ClusterView view, NodeReports reports, int shardCount) {
+    /** {@code newestEpochAges} maps a node's id to the milliseconds since it last received a shard. */
+    Planner(
+            ControlLoop loop,
+            ClusterView view,
+            NodeReports reports,
+            int shardCount,
+            ToLongFunction<String> newestEpochAges) {
+        this.newestEpochAges = newestEpochAges;
         this.loop = loop;
         this.view = view;
         this.reports = reports;
@@ -72,7 +85,7 @@ final class Planner {
         holds.keySet().removeIf(id -> !view.isLive(id));
         long epochSum =
                 view.getLeaders().stream().mapToLong(ShardLeader::getEpoch).sum();
-        if (epochSum != lastEpochSum && movingIds.isEmpty()) {
+        if (epochSum != lastEpochSum && movingIds.isEmpty() && !placement.usesSparesAsStandbys()) {
             failoverEndMillis = nowMillis + FAILOVER_MILLIS;
         }
         lastEpochSum = epochSum;
@@ -113,7 +126,21 @@ final class Planner {
                 acceptsShards,
                 movingIds.contains(id),
                 entry != null && entry.peakOverloadedCount > 1,
-                entry != null && entry.isStrained());
+                entry == null ? Relief.NONE : selectRelief(entry, placement));
+    }
+
+    private Relief selectRelief(NodeReports.Entry entry, Placement placement) {
+        String id = entry.node.getId();
+        if (placement.hasCommonStoreFault() && !entry.hasThreadWait()) {
+            return Relief.NONE;
+        }
+        if (entry.degradedMillis >= Evictor.MIN_OUTLIER_MILLIS
+                && placement.usesSparesAsStandbys()
+                && !placement.hasFarMoreLoadThanPeers(id)
+                && newestEpochAges.applyAsLong(id) >= WARM_UP_MILLIS) {
+            return Relief.ALL;
+        }
+        return entry.isStrained() ? Relief.HALF : Relief.NONE;
     }
 
     private Condition getCondition(String id, Placement placement) {

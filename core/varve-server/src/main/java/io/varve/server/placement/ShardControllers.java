@@ -81,11 +81,13 @@ final class ShardControllers {
         return controllers.stream().anyMatch(ShardController::isTakingOverFromPeer);
     }
 
-    /** Returns whether node {@code nodeId} leads a shard whose leader has changed within {@link Planner#STAY_MILLIS}. */
-    boolean hasNewShard(String nodeId) {
+    /** Returns the time since node {@code nodeId} received the latest of its shards. */
+    long getNewestEpochAgeMillis(String nodeId) {
         return controllers.stream()
-                .anyMatch(controller -> controller.getLeader().getNode().getId().equals(nodeId)
-                        && controller.getEpochAgeMillis() < Planner.STAY_MILLIS);
+                .filter(controller -> controller.getLeader().getNode().getId().equals(nodeId))
+                .mapToLong(ShardController::getEpochAgeMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     LeadershipCounts getCounts() {
@@ -124,7 +126,14 @@ final class ShardControllers {
             otherCandidates.addAll(controller.getCandidates().nodes());
         }
         otherCandidates.removeIf(view::isSelf);
-        membership.monitorNodes(monitoredLeaders, replicatedLeaders, otherCandidates);
+        if (placement.isIdle() && placement.usesSparesAsStandbys()) {
+            // No commit waits for a failover. A large cluster has many idle leaders, and their probes are most of its
+            // cost.
+            otherCandidates.addAll(monitoredLeaders);
+            membership.monitorNodes(replicatedLeaders, Set.of(), otherCandidates);
+        } else {
+            membership.monitorNodes(monitoredLeaders, replicatedLeaders, otherCandidates);
+        }
     }
 
     /** Starts the takeovers that are due. */

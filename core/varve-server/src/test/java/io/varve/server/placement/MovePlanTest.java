@@ -25,7 +25,7 @@ class MovePlanTest {
     private static final int BYTE_LOAD_PER_COMMIT = 4;
     private static final int FULL_RATE = 40_000;
     private static final NodeStatus CALM_STATUS =
-            new NodeStatus(Condition.CALM, true, false, false, /* isStrained= */ false);
+            new NodeStatus(Condition.CALM, true, false, false, MovePlan.Relief.NONE);
 
     private final List<Member> members = new ArrayList<>();
     private final List<ShardLeader> shards = new ArrayList<>();
