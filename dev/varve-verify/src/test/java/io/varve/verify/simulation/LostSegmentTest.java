@@ -14,6 +14,7 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.Watch;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
@@ -162,6 +163,48 @@ final class LostSegmentTest extends StreamTestBase {
         commitBlocks(1);
 
         assertReadIsRefused();
+    }
+
+    @Test
+    void waitingWatchFindsCommitsWithoutAListing() {
+        first.holdCheckpoints();
+        assertThat(pollVersions(0).hasHistoryPage()).isTrue();
+        reader.connection.holdRequests("list .*");
+
+        for (int version = 1; version <= 3; version++) {
+            assertThat(pollVersions(version - 1).getHistoryPage().getManifestsList())
+                    .isEmpty();
+            commitBlocks(1);
+            assertThat(pollVersions(version - 1).getHistoryPage().getManifestsList())
+                    .hasSize(1);
+        }
+        reader.connection.releaseRequests();
+    }
+
+    @Test
+    void waitingWatchFindsSegmentBeyondItsProbesWithinAMinute() {
+        first.connection.holdRequests(CHECKPOINT_AND_RECORD_WRITES);
+        assertThat(pollVersions(0).hasHistoryPage()).isTrue();
+        commitBlocks(12);
+        loseObjects(listSegmentKeys());
+        commitBlocks(1);
+        first.process.kill();
+        long deadlineNanos = environment.nanoTime() + Duration.ofMinutes(1).toNanos();
+
+        while (environment.nanoTime() < deadlineNanos) {
+            assertThat(pollVersions(0).getHistoryPage().getManifestsList()).isEmpty();
+        }
+
+        assertThat(pollVersions(0).getFailure().getCode()).isEqualTo(FailureCode.CORRUPT_DATA);
+    }
+
+    private Response pollVersions(long afterVersion) {
+        return environment.await(reader.shards
+                .get(0)
+                .readFromStore(newRequest()
+                        .setWatch(
+                                Watch.newBuilder().setAfterVersion(afterVersion).setWaitMs(1000))
+                        .build()));
     }
 
     @Test
