@@ -89,7 +89,7 @@ final class Evictor {
             long startMillis = impairmentStartMillis.computeIfAbsent(id, ignored -> nowMillis);
             // An active node still writes other keys. Its successor would probably need the failing ones for the
             // takeover.
-            boolean isDue = placement.hasCommonStoreFault() && placement.getCapacity(id) > 0
+            boolean isDue = (placement.hasCommonStoreFault() && placement.getCapacity(id) > 0)
                     ? nowMillis - startMillis >= MAX_COMMON_IMPAIRMENT_MILLIS
                     : hasRoom(placement, ids.size()) || nowMillis - startMillis >= MAX_IMPAIRMENT_MILLIS;
             if (isDue) {
