@@ -256,21 +256,13 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
                         StorageException.wrapFailure("Write of " + key, failure).toWriteResult());
     }
 
-    /** Lists one partition after another. A continuation is {@code index} or {@code index:partitionContinuation}. */
     @Override
     public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
-        String[] fields = (continuation == null ? "0" : continuation).split(":", 2);
-        int index = Integer.parseInt(fields[0]);
         StoreKeys.checkPrefix(prefix);
-        return verification
-                .runRequest(prefix, () -> listPartition(index, prefix, fields.length == 2 ? fields[1] : null))
-                .thenApply(page -> {
-                    if (page.continuation() != null) {
-                        return new ListPage(page.entries(), index + ":" + page.continuation());
-                    }
-                    return new ListPage(
-                            page.entries(), index + 1 < partitions.size() ? Integer.toString(index + 1) : null);
-                });
+        return verification.runRequest(
+                prefix,
+                () -> PartitionedListing.listPage(
+                        partitions.size(), continuation, (index, position) -> listPartition(index, prefix, position)));
     }
 
     @Override

@@ -1,12 +1,15 @@
 package io.varve.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,32 @@ class PartitionedObjectStoreTest {
                 IntStream.range(0, count).mapToObj(slot -> "log/" + slot).toList();
         keys.forEach(key -> store.putIfAbsent(key, ByteBuffer.allocate(1)).join());
         return keys;
+    }
+
+    @Test
+    void listsAllPartitionsAtOnceAndRepeatsOnlyTheFailedOne() {
+        List<CompletableFuture<ListPage>> requests = new ArrayList<>();
+        List<String> positions = new ArrayList<>();
+        Function<String, CompletableFuture<ListPage>> listPage = continuation ->
+                PartitionedListing.listPage(3, continuation.isEmpty() ? null : continuation, (index, position) -> {
+                    positions.add(index + " " + position);
+                    requests.add(new CompletableFuture<>());
+                    return requests.get(requests.size() - 1);
+                });
+        StorageException failure = new StorageException("Injected", null);
+
+        CompletableFuture<ListPage> first = listPage.apply("");
+        assertThat(requests).hasSize(3);
+        requests.get(0).complete(new ListPage(List.of(new ListPage.Entry("a", 1)), null));
+        requests.get(1).completeExceptionally(failure);
+        requests.get(2).complete(new ListPage(List.of(new ListPage.Entry("b", 1)), "x:,%+"));
+        assertThat(first.join().entries()).extracting(ListPage.Entry::key).containsExactly("a", "b");
+
+        CompletableFuture<ListPage> second =
+                listPage.apply(requireNonNull(first.join().continuation()));
+        assertThat(positions.subList(3, positions.size())).containsExactly("1 null", "2 x:,%+");
+        requests.subList(3, 5).forEach(request -> request.completeExceptionally(failure));
+        assertThatThrownBy(second::join).hasCause(failure);
     }
 
     @Test

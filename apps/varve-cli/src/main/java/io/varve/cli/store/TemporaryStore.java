@@ -1,5 +1,6 @@
 package io.varve.cli.store;
 
+import com.google.common.collect.Lists;
 import io.varve.engine.store.PrefixedStore;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
@@ -76,9 +77,8 @@ final class TemporaryStore implements ObjectStore {
         String continuation = null;
         do {
             ListPage page = list("", continuation).join();
-            delete(page.entries().stream().map(ListPage.Entry::key).toList())
-                    .join()
-                    .checkConfirmed();
+            Lists.partition(Lists.transform(page.entries(), ListPage.Entry::key), MAX_DELETE_KEYS)
+                    .forEach(keys -> delete(keys).join().checkConfirmed());
             continuation = page.continuation();
         } while (continuation != null);
     }

@@ -95,7 +95,8 @@ public final class MachineRun {
                     : "the simulator to listen";
         });
         joinRun();
-        SimulatorMeter meter = new SimulatorMeter(plan.getMachine().getSimulatorUri());
+        SimulatorMeter meter = new SimulatorMeter(
+                plan.getMachine().getSimulatorUri(), machines.getStores().size());
         report.addMeter(meter);
         coordinator.waitForRelease(Phase.READY);
         report.recordLoad(new RunClock(Instant.now().plus(LoadRun.START_DELAY)), /* nextStage= */ null);

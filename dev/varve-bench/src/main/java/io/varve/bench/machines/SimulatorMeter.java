@@ -3,11 +3,12 @@ package io.varve.bench.machines;
 import io.varve.bench.report.Report;
 import io.varve.simulator.Counters;
 import io.varve.simulator.KeyClass;
+import io.varve.simulator.Operation;
 import io.varve.simulator.SimulatorControl;
 import java.net.URI;
 import java.util.Locale;
 
-/** Reads a simulator's requests, without those of the reference writes. */
+/** Reads a simulator's requests, without those of the reference writes. A listing asks all simulators, and counts once, as on S3. */
 final class SimulatorMeter implements MachineReport.Meter {
     static final String REQUEST_PREFIX = "store_requests:";
     static final String KIB_PREFIX = "store_kib:";
@@ -15,7 +16,10 @@ final class SimulatorMeter implements MachineReport.Meter {
 
     private final SimulatorControl simulator;
 
-    SimulatorMeter(URI simulatorUri) {
+    private final int storeCount;
+
+    SimulatorMeter(URI simulatorUri, int storeCount) {
+        this.storeCount = storeCount;
         simulator = new SimulatorControl(simulatorUri);
     }
 
@@ -24,11 +28,12 @@ final class SimulatorMeter implements MachineReport.Meter {
         for (Counters.Row row : simulator.getCounters().requests()) {
             if (row.keyClass() != KeyClass.REFERENCE) {
                 String name = (row.operation() + " " + row.keyClass()).toLowerCase(Locale.ROOT);
-                totals.recordCounter(REQUEST_PREFIX + name, (double) row.requestCount());
+                double requestCount =
+                        (double) row.requestCount() / (row.operation() == Operation.LIST ? storeCount : 1);
+                totals.recordCounter(REQUEST_PREFIX + name, requestCount);
                 totals.recordCounter(KIB_PREFIX + name, row.byteCount() / 1024.0);
                 totals.recordCounter(
-                        MICRO_USD_PREFIX + name,
-                        row.requestCount() * row.operation().getUsdPerMillionRequests());
+                        MICRO_USD_PREFIX + name, requestCount * row.operation().getUsdPerMillionRequests());
             }
         }
     }
