@@ -10,6 +10,7 @@ import io.varve.client.RejectedException;
 import io.varve.client.SharedTransaction;
 import io.varve.client.Snapshot;
 import io.varve.client.TransactionOptions;
+import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VersionExpiredException;
 import io.varve.protocol.Failures;
 import java.time.Duration;
@@ -89,22 +90,51 @@ public final class DistributedAppend implements AutoCloseable {
                 truncatesTable ? "distributed overwrite" : "distributed append", edit.getName(), sourceSchema);
         arguments.add(
                 rowCount + " " + parts.stream().mapToLong(AppendPart::rowHash).sum());
-        return options.newJob(job.getDatabase())
-                .runOnce(options.addOffsetsTo(arguments), () -> {
-                    job.enableConflictRetries();
-                    job.setResult(RewriteResult.encodeValues(0, 0, rowCount, 0));
-                    transaction.selectBatches(parts.stream()
-                            .flatMap(part -> part.batches().stream())
-                            .toList());
-                    return retryOnConflict(truncatesTable, options);
-                })
-                .orElseThrow();
+        try {
+            return options.newJob(job.getDatabase())
+                    .runOnce(options.addOffsetsTo(arguments), () -> {
+                        job.enableConflictRetries();
+                        job.setResult(RewriteResult.encodeValues(0, 0, rowCount, 0));
+                        transaction.selectBatches(parts.stream()
+                                .flatMap(part -> part.batches().stream())
+                                .toList());
+                        return retryOnConflict(truncatesTable, options);
+                    })
+                    .orElseThrow();
+        } catch (UncertainOutcomeException e) {
+            if (job.isRepeatable()) {
+                // The key's commit may be that of other rows. Only a repeated run compares them.
+                throw e;
+            }
+            return resolveCommit(e);
+        }
     }
 
     @Override
     public void close() {
         isOpen = false;
         transaction.close();
+    }
+
+    /** An engine wraps all failures alike, so an outcome stays uncertain only if this fails too. */
+    private CommitResult resolveCommit(UncertainOutcomeException uncertain) {
+        boolean wasInterrupted = Thread.interrupted();
+        try {
+            return job.getDatabase()
+                    .resolve(uncertain.request())
+                    .commit()
+                    .orElseThrow(() -> new TableException(
+                            "The write to table '%s' had no effect: its commit got no answer (%s), and was cancelled"
+                                    .formatted(edit.getName(), uncertain.getCode())));
+        } catch (RejectedException e) {
+            // This says only that the resolve had no effect.
+            uncertain.addSuppressed(e);
+            throw uncertain;
+        } finally {
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
     }
 
     private CommitResult retryOnConflict(boolean truncatesTable, WriteOptions options) {

@@ -3,9 +3,7 @@ package io.varve.spark;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.client.CommitResult;
-import io.varve.client.Database;
 import io.varve.client.UncertainOutcomeException;
-import io.varve.table.TableException;
 import io.varve.table.WriteOptions;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -41,16 +39,7 @@ final class JobWrite implements BatchWrite {
     @Override
     public void commit(WriterCommitMessage[] results) {
         try (OpenWrite committed = requireNonNull(open)) {
-            CommitResult result;
-            try {
-                result = committed.commitResults(results, WriteOptions.DEFAULT);
-            } catch (UncertainOutcomeException e) {
-                if (write.options().idempotencyKey() != null) {
-                    // The key's commit may be that of other rows. Only a repeated write compares them.
-                    throw e;
-                }
-                result = resolveCommit(committed.getDatabase(), e);
-            }
+            CommitResult result = committed.commitResults(results, WriteOptions.DEFAULT);
             write.commitListener().run();
             if (result.undone()) {
                 LOGGER.warn(
@@ -67,22 +56,6 @@ final class JobWrite implements BatchWrite {
     public void abort(WriterCommitMessage[] results) {
         if (open != null) {
             open.close();
-        }
-    }
-
-    /** Callers rarely tell Spark's exceptions apart, so an outcome stays uncertain only if no leader answers this either. */
-    private static CommitResult resolveCommit(Database database, UncertainOutcomeException uncertain) {
-        boolean wasInterrupted = Thread.interrupted();
-        try {
-            return database.resolve(uncertain.request())
-                    .commit()
-                    .orElseThrow(() ->
-                            new TableException("The write had no effect: its commit was cancelled after the error "
-                                    + uncertain.getCode()));
-        } finally {
-            if (wasInterrupted) {
-                Thread.currentThread().interrupt();
-            }
         }
     }
 

@@ -7,10 +7,14 @@ import io.varve.client.AlreadyCommittedException;
 import io.varve.client.CommitResult;
 import io.varve.client.OffsetConflictException;
 import io.varve.client.RejectedException;
+import io.varve.protocol.v1.Request;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DistributedAppendTest extends TransactionTestBase {
     @Test
@@ -76,6 +80,41 @@ class DistributedAppendTest extends TransactionTestBase {
                     .isInstanceOf(OffsetConflictException.class);
         }
         assertThat(readRows()).isEqualTo(listRows(0, 5, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void interruptedCommitHasADefiniteOutcome(boolean hasArrived) {
+        Thread caller = Thread.currentThread();
+        CompletableFuture<Request> sent = new CompletableFuture<>();
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        beforeCommits.add(() -> {
+            sent.complete(observedRequests.stream()
+                    .filter(Request::hasCommit)
+                    .findFirst()
+                    .orElseThrow());
+            if (hasArrived) {
+                sendRequest(sent.join()).join();
+            }
+            caller.interrupt();
+            ended.join();
+        });
+        try (DistributedAppend append = DistributedAppend.begin(observedDatabase, "t", SCHEMA, null)) {
+            List<AppendPart> parts = List.of(writePart(append, 1, 0, 5));
+            if (hasArrived) {
+                assertThat(append.commit(parts, false, WriteOptions.DEFAULT).version())
+                        .isEqualTo(1);
+            } else {
+                assertThatThrownBy(() -> append.commit(parts, false, WriteOptions.DEFAULT))
+                        .isInstanceOf(TableException.class)
+                        .hasMessageContaining("had no effect");
+            }
+            assertThat(Thread.interrupted()).isTrue();
+            assertThat(sendRequest(sent.join()).join().hasReceipt()).isEqualTo(hasArrived);
+        } finally {
+            ended.complete(null);
+        }
+        assertThat(readRows()).isEqualTo(listRows(0, hasArrived ? 5 : 0, 1));
     }
 
     @Test
