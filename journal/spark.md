@@ -1,0 +1,44 @@
+# The Spark source and sink
+
+## Many tasks, one version
+
+A transaction's journal had to hold exactly the batches 0 to N - 1 of one owner. Spark's tasks run in other processes, fail halfway, and run twice at once, and only the driver learns which attempt counts.
+
+| Option | Why not |
+|---|---|
+| Tasks send their rows to the driver | One process's link and heap limit every write |
+| The driver hands out batch indexes | A failed attempt's batches stay in the journal, and a commit cannot omit them |
+| One transaction for each task, and a commit that names them all | The driver renews thousands of leases, and one decision must close thousands of transactions |
+| Tasks commit to a hidden table, which the driver then moves | A version for each task, and a failed job has an effect |
+| **A writer id in each batch** | Chosen |
+
+Each attempt stages under the owner's handle with an id of its own. The driver then sends one rollback that names the writers to keep. That releases the others' objects, and its sequence fences every attempt that still runs.
+The commit is unchanged: it names the batch count and the digest of the blocks, so a missing or stray batch refuses it. No rule was added, because R13 covers a rollback. The id starts with the partition, so rows keep their order.
+
+The rollback could be skipped when no attempt has failed, which would save one of four serial writes. It is not, because the driver cannot know that no other attempt has staged a batch. A write of one row takes 0.27 to 0.41 s on the simulated S3.
+
+My first version of the commit's loop looked for a next batch before it ended a full step. That loaded one more index page in the first step, and a small commit overtook the large one in `TransactionTest`.
+
+An idempotency key cannot compare blocks, because a second run cuts other partitions. It compares the row count and the sum of the rows' hashes, which is computed only with a key.
+
+## Streams
+
+The sink's offset counts epochs, and is named after the query's id. A name that the user chooses would skip the first epochs of a new checkpoint without an error. The usual check, "skip an epoch at or below the stored one", also hides a checkpoint that was
+rolled back and a database that was restored, so only the last epoch may be repeated, and anything else fails. One case remains undetected: after someone deletes the last file of `offsets/`, Spark gives that epoch other input, which is then skipped.
+
+Spark asks for a source's schema before it says whether the read is a stream. So `_change` needs an option, and a stream without it fails at the first delete, instead of returning deletes as rows.
+
+A source that started a batch for every version would never rest if its sink is in the same database. So only a change of its table starts one. Each offset also records the unchanged versions before it, which may then expire.
+An idle source asked for the latest version every 10 ms, at a cost of 0.1 node cores; it now waits 200 ms.
+
+## What a real Spark showed
+
+| Finding | Change |
+|---|---|
+| zstd's native functions cannot be relocated, and Spark's older library lacks two methods that blocks above 4 MiB used | `BlockCodec` uses methods that both have. `ShadedJarTest` links each call against Spark's jar |
+| 32 tasks in Spark's default heap of 1 GB ran out of memory, because each scan prefetched a 32nd of the heap | The scans of splits share an eighth of it |
+| No sink accepts `CalendarIntervalType`, so a table with an `INTERVAL` could not be copied | It is read as text |
+| Speculation needs two host names, which `local-cluster` lacks | The test runs workers as `127.0.0.1` and `localhost` |
+
+Two more were avoided by reading Spark's interfaces. Task results can travel with Kryo, so they are bytes. The older filter interface passes `java.sql.Timestamp`, which depends on the time zone and the calendar, so the connector uses the newer one.
+
