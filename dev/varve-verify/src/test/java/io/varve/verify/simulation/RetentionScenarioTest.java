@@ -3,11 +3,14 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
 import io.varve.client.Erasure;
 import io.varve.client.ExpiryRule;
+import io.varve.client.NotFoundException;
 import io.varve.client.RejectedException;
 import io.varve.client.RequestIdentity;
+import io.varve.client.Snapshot;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionExpiredException;
@@ -24,6 +27,7 @@ import io.varve.testkit.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Expiry by age (R15) and erasure (R16), through the client. */
@@ -192,6 +196,32 @@ final class RetentionScenarioTest extends ScenarioTestBase {
                 .isEqualTo(5);
     }
 
+    /** An older index run keeps the undone removal in version 2, and a newer one has the real removal in version 4. */
+    @Test
+    void undoneRemovalReleasesNoBlock() {
+        int blockCount = 200;
+        addBlocks(database, blockCount);
+        assertThatThrownBy(() -> removeBlocks(database, blockCount + 1)).isInstanceOf(NotFoundException.class);
+        // These removals make that run too large for the later merges.
+        await(newClient("neighbor").build().createDatabaseAsync("neighbor"));
+        Database neighbor = newClient("other").build().getDatabase("neighbor");
+        addBlocks(neighbor, 20 * blockCount);
+        removeBlocks(neighbor, 20 * blockCount);
+        runSeconds(20);
+        await(newCommit(database, "a").commitAsync());
+        await(newCommit(database, "b").commitAsync());
+        removeBlocks(database, blockCount);
+        runSeconds(5);
+
+        await(database.expireVersionsAsync(ExpiryRule.keepVersions(2)));
+        awaitErasure(await(database.getErasureAsync()));
+
+        Snapshot snapshot = await(database.getSnapshotAsync(3));
+        for (int blockId = 1; blockId <= blockCount; blockId++) {
+            assertThat(await(snapshot.readBlockAsync(TABLE, blockId))).isEqualTo(encodeText("block " + blockId));
+        }
+    }
+
     @Test
     void deferredErasureWaitsForItsPack() {
         Request.Builder policy = Request.newBuilder().setRequestId(generateId().toString());
@@ -226,5 +256,18 @@ final class RetentionScenarioTest extends ScenarioTestBase {
 
     private void setNodeClockOffsets(Duration offset) {
         cluster.getNodes().forEach(node -> node.getEnvironment().setWallOffsetMillis(offset.toMillis()));
+    }
+
+    private void addBlocks(Database target, int blockCount) {
+        CommitBuilder commit = target.newCommit();
+        LongStream.rangeClosed(1, blockCount)
+                .forEach(blockId -> commit.addBlock(TABLE, encodeText("block " + blockId)));
+        await(commit.commitAsync());
+    }
+
+    private void removeBlocks(Database target, int blockCount) {
+        CommitBuilder commit = target.newCommit();
+        LongStream.rangeClosed(1, blockCount).forEach(blockId -> commit.removeBlock(TABLE, blockId));
+        await(commit.commitAsync());
     }
 }
