@@ -4,10 +4,12 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.storage.ObjectBody;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Keeps the direct memory of a leader's latest inline blocks after their pack is stored, because most reads are of recent blocks.
@@ -23,6 +25,10 @@ public final class RecentBlocks {
 
     @GuardedBy("this")
     private final Map<Key, ObjectBody> bodies = new LinkedHashMap<>();
+
+    /** The blocks that another node has received. */
+    @GuardedBy("this")
+    private final Set<Key> sentKeys = new HashSet<>();
 
     @GuardedBy("this")
     private long sizeBytes;
@@ -42,18 +48,23 @@ public final class RecentBlocks {
             bodies.put(key, body);
             sizeBytes += estimateBytes(body);
         }
-        for (Iterator<ObjectBody> oldest = bodies.values().iterator();
+        for (Iterator<Map.Entry<Key, ObjectBody>> oldest = bodies.entrySet().iterator();
                 sizeBytes > Math.min(capacityBytes, allowanceBytes); ) {
-            ObjectBody evicted = oldest.next();
+            Map.Entry<Key, ObjectBody> entry = oldest.next();
+            ObjectBody evicted = entry.getValue();
+            sentKeys.remove(entry.getKey());
             oldest.remove();
             sizeBytes -= estimateBytes(evicted);
             evicted.release();
         }
     }
 
-    /** Returns a copy of the stored bytes of a block. */
-    public Optional<ByteString> findBlock(Key key) {
-        return retainBody(key).map(body -> {
+    /**
+     * Returns a copy of the stored bytes of a block. Only one call {@code isForPeer} finds each block, so that any number of readers
+     * add at most the payload to the leader's link.
+     */
+    public Optional<ByteString> findBlock(Key key, boolean isForPeer) {
+        return retainBody(key, isForPeer).map(body -> {
             try {
                 return UnsafeByteOperations.unsafeWrap(body.copySuffix(body.getSize()));
             } finally {
@@ -62,9 +73,10 @@ public final class RecentBlocks {
         });
     }
 
-    private synchronized Optional<ObjectBody> retainBody(Key key) {
+    private synchronized Optional<ObjectBody> retainBody(Key key, boolean isForPeer) {
         allowanceBytes = 2 * capacityBytes;
-        return Optional.ofNullable(bodies.get(key)).filter(ObjectBody::tryRetain);
+        return Optional.ofNullable(bodies.get(key))
+                .filter(body -> (!isForPeer || sentKeys.add(key)) && body.tryRetain());
     }
 
     /** Neighbors in a pack share their chunks, but a block that is alone in its pack retains at least one. */

@@ -20,14 +20,15 @@ class RecentBlocksTest {
 
     @Test
     void keepsNewestBlocksWhileTheyAreRead() {
-        assertThat(blocks.findBlock(newKey("acme", 0))).isEmpty();
+        assertThat(blocks.findBlock(newKey("acme", 0), false)).isEmpty();
         for (int number = 0; number < 20; number++) {
             addBlock(number);
-            assertThat(blocks.findBlock(newKey("acme", number))).contains(ByteString.copyFrom(newContent(number)));
+            assertThat(blocks.findBlock(newKey("acme", number), false))
+                    .contains(ByteString.copyFrom(newContent(number)));
         }
         assertThat(unreleasedNumbers).containsExactlyInAnyOrder(16, 17, 18, 19);
-        assertThat(blocks.findBlock(newKey("acme", 15))).isEmpty();
-        assertThat(blocks.findBlock(newKey("other", 19))).isEmpty();
+        assertThat(blocks.findBlock(newKey("acme", 15), false)).isEmpty();
+        assertThat(blocks.findBlock(newKey("other", 19), false)).isEmpty();
     }
 
     @Test
@@ -35,11 +36,20 @@ class RecentBlocksTest {
         addBlock(0);
         assertThat(unreleasedNumbers).isEmpty();
 
-        blocks.findBlock(newKey("acme", 0));
+        blocks.findBlock(newKey("acme", 0), false);
         addBlock(1);
         assertThat(unreleasedNumbers).containsExactly(1);
         IntStream.rangeClosed(2, 2 * MAX_BLOCK_COUNT).forEach(this::addBlock);
         assertThat(unreleasedNumbers).isEmpty();
+    }
+
+    @Test
+    void sendsEachBlockToOnePeerOnly() {
+        blocks.findBlock(newKey("acme", 0), true);
+        addBlock(0);
+        assertThat(blocks.findBlock(newKey("acme", 0), true)).isPresent();
+        assertThat(blocks.findBlock(newKey("acme", 0), true)).isEmpty();
+        assertThat(blocks.findBlock(newKey("acme", 0), false)).isPresent();
     }
 
     private void addBlock(int number) {

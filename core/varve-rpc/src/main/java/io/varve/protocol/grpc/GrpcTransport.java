@@ -169,7 +169,7 @@ public final class GrpcTransport implements Transport {
                 stripedBytes.addAndGet(blockBytes > 0 ? blockBytes : STRIPE_BYTES) / STRIPE_BYTES, BULK_THREAD_COUNT);
     }
 
-    /** A forwarded read_block returns only a location. */
+    /** A forwarded read_block returns a location, or else a recent block that was small enough for the log. */
     private static boolean returnsBlock(Request request) {
         return request.hasReadBlock() && !request.hasInternal();
     }

@@ -97,6 +97,17 @@ public final class BlockReader {
         });
     }
 
+    /** Answers another node's {@code request} with the block if it is in memory, which saves that node a store request. */
+    Response attachRecentBlock(Request request, Response response) {
+        if (!response.hasLocatedBlock() || request.getReadBlock().getRangesCount() > 0) {
+            return response;
+        }
+        return findRecentBlock(request.getDatabase(), response.getLocatedBlock(), /* isForPeer= */ true)
+                .map(data ->
+                        EpochPositions.copyPosition(response, newContentResponse(response.getLocatedBlock(), data)))
+                .orElse(response);
+    }
+
     private static List<BlockLocation> locateRanges(BlockLocation block, List<StoredRange> ranges) {
         List<BlockLocation> parts = new ArrayList<>();
         int end = 0;
@@ -135,15 +146,8 @@ public final class BlockReader {
     private CompletableFuture<Response> readBlock(String database, LocatedBlock block, CacheKey key) {
         BlockLocation location = block.getLocation();
         boolean isWholeBlock = key.locations().get(0).equals(location);
-        Optional<ByteString> recentData = isWholeBlock
-                ? memoryPool
-                        .getRecentBlocks()
-                        .findBlock(new RecentBlocks.Key(
-                                database,
-                                block.getBlock().getContentHash(),
-                                location.getSize(),
-                                location.getChecksum()))
-                : Optional.empty();
+        Optional<ByteString> recentData =
+                isWholeBlock ? findRecentBlock(database, block, /* isForPeer= */ false) : Optional.empty();
         CompletableFuture<ByteString> read = recentData
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> cache.get(
@@ -156,10 +160,20 @@ public final class BlockReader {
                         cache.asMap().remove(key, read);
                     }
                 })
-                .thenApply(data -> Response.newBuilder()
-                        .setBlockContent(BlockContent.newBuilder()
-                                .setBlock(block.getBlock())
-                                .setData(data))
-                        .build());
+                .thenApply(data -> newContentResponse(block, data));
+    }
+
+    private Optional<ByteString> findRecentBlock(String database, LocatedBlock block, boolean isForPeer) {
+        BlockLocation location = block.getLocation();
+        RecentBlocks.Key key = new RecentBlocks.Key(
+                database, block.getBlock().getContentHash(), location.getSize(), location.getChecksum());
+        return memoryPool.getRecentBlocks().findBlock(key, isForPeer);
+    }
+
+    private static Response newContentResponse(LocatedBlock block, ByteString data) {
+        return Response.newBuilder()
+                .setBlockContent(
+                        BlockContent.newBuilder().setBlock(block.getBlock()).setData(data))
+                .build();
     }
 }

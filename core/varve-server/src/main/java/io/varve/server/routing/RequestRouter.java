@@ -147,7 +147,10 @@ public final class RequestRouter {
 
     private CompletableFuture<Response> executeRead(ShardRoute route, Request request) {
         if (request.hasInternal()) {
-            return readRouter.sendRead(route, request);
+            CompletableFuture<Response> read = readRouter.sendRead(route, request);
+            return request.hasReadBlock() && linkGate.getLimit() == Long.MAX_VALUE
+                    ? read.thenApply(response -> blockReader.attachRecentBlock(request, response))
+                    : read;
         }
         return blockReader
                 .resolveRead(
