@@ -4,7 +4,10 @@ import io.varve.engine.block.DeferredRepacks;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.catalog.ErasureMigration;
 import io.varve.engine.catalog.ReleaseQueue;
+import io.varve.engine.state.Decision;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Frees the storage of expired versions and dropped databases. A round deletes their index entries, copies the remaining
@@ -12,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Releaser {
     /** A large database continues in the next round, so that it does not delay the erasure of the others. */
-    private static final int MAX_STEPS_PER_DATABASE = 2000;
+    private static final int MAX_STEPS_PER_DATABASE = 10_000;
+
+    /** If each step waited for the log, a database could commit faster than its versions are released. */
+    private static final int STEPS_PER_LOG_WAIT = 16;
 
     private final ReclaimContext context;
     private final Eraser eraser;
@@ -62,8 +68,12 @@ public final class Releaser {
     }
 
     private CompletableFuture<Boolean> releaseEntries() {
-        return context.stateMachine()
-                .decide(decision -> ReleaseQueue.runStep(decision, nextDatabase, context.getStepEntryCount()))
+        Function<Decision, Optional<ReleaseQueue.Step>> decider =
+                decision -> ReleaseQueue.runStep(decision, nextDatabase, context.getStepEntryCount());
+        // The round's next phase begins with a decision that waits for all of these.
+        return (stepCount % STEPS_PER_LOG_WAIT == 0
+                        ? context.stateMachine().decide(decider)
+                        : context.stateMachine().decideWithoutWaiting(decider))
                 .thenApply(result -> {
                     result.ifPresent(step -> {
                         stepCount = step.hasMore() ? (stepCount + 1) % MAX_STEPS_PER_DATABASE : 0;

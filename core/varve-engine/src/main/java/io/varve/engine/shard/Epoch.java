@@ -123,11 +123,21 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     @Override
     public <T> CompletableFuture<T> decide(Function<Decision, T> decider) {
+        return runDecision(decider, result -> awaitDurable(Long.MAX_VALUE).thenApply(ignored -> result));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> decideWithoutWaiting(Function<Decision, T> decider) {
+        return runDecision(decider, CompletableFuture::completedFuture);
+    }
+
+    private <T> CompletableFuture<T> runDecision(
+            Function<Decision, T> decider, Function<T, CompletableFuture<T>> completer) {
         return readState(view -> {
             Decision decision = newDecision(view, OptionalLong.empty());
             T result = decider.apply(decision);
             applyDecision(decision);
-            return awaitDurable(Long.MAX_VALUE).thenApply(ignored -> result);
+            return completer.apply(result);
         });
     }
 
