@@ -46,6 +46,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [Not decompressing trusted blocks](trusted-blocks.md)
 - [Writing a large block once](shared-uploads.md)
 - [Large packs](large-packs.md)
+- [The steady state](steady-state.md)
+- [A disk cache for the index](disk-cache.md)
 - [Who uploads a block](upload-policy.md)
 - [The index](index.md)
 - [Why a large commit runs in steps](large-commits.md)

@@ -53,7 +53,7 @@ An explicit expiry also ends the database's deferrals if it expires nothing, bec
 Each release read every index entry of its database. It now passes over a table's remaining live blocks once one of them is in the latest version and newer than the last restore, and over the manifests, offsets and insertions above the horizon.
 In `ReleaseCostTest`, releasing one block beside 10,000 live ones in 500 versions took 352 decisions, and takes 32, as in a tiny database.
 
-Two costs still follow the size. The scan tests every removed block that a retained version has, and the purge reads the database's whole range of the index files, though it rewrites only sections with a deleted entry.
+The removed blocks of retained versions, and the purge, [were bounded later](steady-state.md#work-that-follows-the-change).
 
 ## The steady state
 

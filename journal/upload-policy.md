@@ -78,6 +78,27 @@ The design estimated that an upload pays from 640 KiB, and proposed a limit of 5
 At this load an upload saves only bytes, and the link's rules upload when those matter. So the limit was not lowered. Crossing it costs one small store write, about 40 ms, wherever it is.
 A higher one would remove that step, but by the `s3` profile a segment of 4 MB takes 100 ms longer, for every commit of its node. That was not measured.
 
+## Commits above the limit
+
+`bench sizes --nodes 1 --shards 4 --commits 75` ran once on each build, on four shared cores. The blocks are JSON, and the figures exclude their compression, which takes 15 ms for each stored MB.
+
+| Blocks | p50, p99 ms before | After |
+|---|---|---|
+| 1 of 64 KiB | 55, 88 | 54, 91 |
+| 1 of 950 kB | 70, 110 | 62, 137 |
+| 1 of 1.15 MB | 112, 181 | 108, 181 |
+| 1 of 2 MB | 127, 208 | 120, 203 |
+| 1 of 4.15 MB | 189, 386 | 172, 275 |
+| 14 of 64 KiB | 65, 114 | 69, 107 |
+| 18 of 64 KiB | 113, 249 | 107, 167 |
+| 60 of 64 KiB | 172, 283 | 120, 171 |
+| 8 of 500 kB | 176, 319 | 121, 180 |
+
+The worst gap was that of many blocks, which shared one object of up to 4 MB. A commit above 1 MiB now writes objects of about 1 MiB in parallel, or of an eighth of a larger one. That gains 50 ms for three more writes.
+Those writes also get the read-backs and hedges of a segment, which is the only change for a single block. Its gain of 4 to 17 ms is hardly above the noise, as the unchanged inline rows show. Staged batches keep their large objects.
+
+The step of 40 to 45 ms at the limit remains. It is the log write that must follow the upload. Only a block that spans several segments would avoid it, and every reader of an unsettled block would have to join those.
+
 ## Limits
 
 - A leader knows its budget only after its link was saturated once. In `BusyDatabaseTest`, with links of 10 MB/s, commits took up to 3.6 s during the first 8 s. None failed.
