@@ -21,8 +21,9 @@ class BacklogShareTest {
             newReceipt(1).toBuilder().setQueueDelayMs(200).build();
 
     private final ScriptedCluster cluster = new ScriptedCluster();
-    private final Database database = cluster.connect(cluster.newClientBuilder().callbackExecutor(Runnable::run))
-            .getDatabase("acme");
+    private final VarveClient client =
+            cluster.connect(cluster.newClientBuilder().callbackExecutor(Runnable::run));
+    private final Database database = client.getDatabase("acme");
     private int backlogCommitCount;
     private int recentCommitCount;
     private int activeCount;
@@ -51,6 +52,20 @@ class BacklogShareTest {
         offerCommits(10);
 
         assertThat(backlogCommitCount).isGreaterThan((backlogCommitCount + recentCommitCount) / 3);
+    }
+
+    @Test
+    void backlogKeepsUpWithTheCallsOfOtherDatabases() {
+        createBacklog();
+        serveCommits(Integer.MAX_VALUE);
+        Database other = client.getDatabase("other");
+
+        for (int index = 0; index < 500 * 20; index++) {
+            other.newCommit().commitAsync();
+            cluster.environment.runFor(Duration.ofMillis(2));
+        }
+
+        assertThat(backlogCommitCount).isEqualTo(3700);
     }
 
     @Test

@@ -49,6 +49,11 @@ public final class LinkAllowance {
         linkBytesPerSecond = bytesPerSecond;
     }
 
+    /** Ends the limit, because the link has carried more than its measured rate. */
+    public void clearSaturation() {
+        linkBytesPerSecond = 0;
+    }
+
     /** Returns whether {@code blockBytes} may be inline, and charges their cost in either case. */
     boolean tryChargeInline(long blockBytes) {
         return linkBytesPerSecond == 0 || chargeBucket(blockBytes);

@@ -119,6 +119,8 @@ final class NodeReporter {
     void updateAllowance(LinkAllowance allowance) {
         if (link.isSaturated()) {
             allowance.recordSaturation(link.measuredRate());
+        } else if (link.measuredRate() == 0) {
+            allowance.clearSaturation();
         }
     }
 

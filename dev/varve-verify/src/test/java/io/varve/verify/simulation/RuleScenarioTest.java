@@ -3,8 +3,10 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.client.AlreadyCommittedException;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
+import io.varve.client.Database;
 import io.varve.client.Erasure;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Job;
@@ -13,8 +15,10 @@ import io.varve.client.SupersededException;
 import io.varve.client.Transaction;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.Limits;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
 import io.varve.simulator.FaultKind;
@@ -73,6 +77,37 @@ final class RuleScenarioTest extends ScenarioTestBase {
         assertThat(await(newCommit(database, "a").requestId(savedId).commitAsync())
                         .replayed())
                 .isTrue();
+    }
+
+    /** R11. */
+    @Test
+    void repeatOfCommitBeyondMemoryLimitIsNotRejected() {
+        await(newCommit(database, "a").idempotencyKey("job").commitAsync());
+        Database limited = newClient("limited").maxPendingBytes(1).build().getDatabase(DATABASE);
+        CompletableFuture<CommitResult> pending = newCommit(limited, "b").commitAsync();
+
+        assertThat(awaitError(newCommit(limited, "a").idempotencyKey("job").commitAsync()))
+                .isInstanceOf(AlreadyCommittedException.class);
+        await(pending);
+    }
+
+    /** R11: a request for a credit is no attempt, so its refusal proves nothing about one. */
+    @Test
+    void refusedCreditDoesNotRejectCommitWhoseReplyWasLost() {
+        byte[] content = new byte[Limits.MIN_UPLOAD_BYTES];
+        environment.getRandom().nextBytes(content);
+        Database target =
+                newClient("sender").timeout(Duration.ofSeconds(10)).build().getDatabase(DATABASE);
+        messageFaults.addRule(
+                MessageFault.RESET,
+                () -> Duration.ZERO,
+                message -> message.isResponse()
+                        ? message.request().hasCommit() && !message.request().hasInternal()
+                        : message.request().getGetLogPosition().hasCredit());
+
+        assertThat(awaitError(target.newCommit().addBlock(TABLE, content).commitAsync()))
+                .isInstanceOf(UncertainOutcomeException.class);
+        assertThat(await(database.getSnapshotAsync()).getVersion()).isEqualTo(1);
     }
 
     /** R3. */
@@ -339,5 +374,9 @@ final class RuleScenarioTest extends ScenarioTestBase {
         assertThat(await(newCommit(job.getDatabase(), "second").commitAsync()).replayed())
                 .isTrue();
         assertThat(readTable()).containsExactly("other", "first");
+    }
+
+    private Throwable awaitError(CompletableFuture<?> call) {
+        return await(call.handle((result, error) -> error == null ? null : Futures.unwrapCause(error)));
     }
 }

@@ -54,6 +54,9 @@ public final class Window {
         private volatile boolean isGranted;
         private long grantRound;
 
+        /** Whether it was granted outside of the size, for two completed calls of databases without a backlog. */
+        private boolean isExtra;
+
         private Permit(String database, long startNanos, long deadlineNanos, long sequence, Sender sender) {
             super(database, deadlineNanos, sequence);
             this.startNanos = startNanos;
@@ -114,6 +117,9 @@ public final class Window {
     @GuardedBy("this")
     private long backlogGrantCount;
 
+    @GuardedBy("this")
+    private long otherCompletionCount;
+
     /** Whether the last call that left the front of the backlog had waited for {@link #STARVATION_NANOS}. */
     @GuardedBy("this")
     private boolean isBacklogStarving;
@@ -159,6 +165,13 @@ public final class Window {
         if (appliesTo(database)) {
             size.recordUnlimitedCompletion();
             grantWaitingPermits();
+        } else if (shedTimes.isEmpty() && !backlog.isEmpty() && ++otherCompletionCount % 2 == 0) {
+            // The latency then depends on the other databases' calls, so the size could stay minimal however idle the
+            // node is.
+            Permit permit = removeFromQueues(backlog.removeNext());
+            permit.isExtra = true;
+            permit.isGranted = true;
+            deadlines.wakeSoon(permit.sender);
         }
     }
 
@@ -194,6 +207,9 @@ public final class Window {
 
     private synchronized void recordPermitCompletion(
             Permit permit, long sendNanos, long queueNanos, CreditWait creditWait) {
+        if (permit.isExtra) {
+            return;
+        }
         size.recordCompletion(
                 permit.grantRound,
                 sendNanos,
@@ -207,7 +223,7 @@ public final class Window {
 
     private synchronized void releasePermit(Permit permit) {
         if (permit.isGranted) {
-            activeCount--;
+            activeCount -= permit.isExtra ? 0 : 1;
             grantWaitingPermits();
         } else {
             removeFromQueues(permit);
