@@ -11,7 +11,7 @@ import pyarrow as pa
 from varve._arrow import decompress_batch
 from varve._packed import can_pack, is_text_type, unpack_column
 from varve._runner import Runner
-from varve._threads import run_in_thread
+from varve._threads import run_in_pool
 from varve._types import estimate_null_bytes
 from varve.errors import InvalidRequestError
 from varve.v1.failure_pb2 import UNSUPPORTED_PROTOCOL, Failure
@@ -180,8 +180,8 @@ async def iterate_blocks(blocks: Iterable[BlockRead]) -> AsyncIterator[BlockRead
 
 
 async def _run_decoder(decoder: Callable[[], _T], byte_count: int) -> _T:
-    """One thread decodes less than the nodes send."""
-    return await run_in_thread(decoder) if byte_count > _MAX_INLINE_BYTES else decoder()
+    """The event loop alone would decode less than the nodes send."""
+    return await run_in_pool(decoder) if byte_count > _MAX_INLINE_BYTES else decoder()
 
 
 def create_batch_without_columns(row_count: int) -> pa.RecordBatch:

@@ -3,10 +3,13 @@
 import asyncio
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 _T = TypeVar("_T")
+
+# More threads would only compete for the GIL.
+_POOL = ThreadPoolExecutor(4, "varve-decoder")
 
 
 def start_thread(function: Callable[[], _T]) -> Future[_T]:
@@ -29,3 +32,12 @@ def start_thread(function: Callable[[], _T]) -> Future[_T]:
 
 async def run_in_thread(function: Callable[[], _T]) -> _T:
     return await asyncio.wrap_future(start_thread(function))
+
+
+async def run_in_pool(computation: Callable[[], _T]) -> _T:
+    """Runs a `computation` that never waits. Unlike a new thread, one of the pool reuses its allocator's memory."""
+    try:
+        result = _POOL.submit(computation)
+    except RuntimeError:
+        result = start_thread(computation)
+    return await asyncio.wrap_future(result)
