@@ -97,6 +97,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A scan's filters, and changes from Python](scan-filters.md)
 - [Table work on nodes](table-work-on-nodes.md)
 - [The speed of import and scan](tables-speed.md)
+- [Where a scan's time goes](scan-speed.md)
 - [Encoding and fetching columns separately](column-encoding.md)
 - [Reading CSV with one parser](csv.md)
 - [The Python client and one-call appends](python-client.md)

@@ -28,6 +28,9 @@ The history is read first, with a feed and not a listing, because a listing omit
 
 So the cost follows the blocks that a version touched, and not the table. It does not follow the rows: the 1,000 deletes of a scattered upsert lie in most blocks of the table, and each of those is read.
 
+Whoever wants the old values must fetch those blocks: storing them at the upsert only moves that read to the writer, and sections of fewer rows would multiply every scan's requests. So only the deleted rows are decoded now, and a node that plans
+for Python no longer fetches the blocks too. A consumer that applies changes by a key can ask for only that column of the deletes. From Python on four busy cores, 1,000 scattered keys took 700 ms, and 123 with only the key.
+
 ## Holds (R63)
 
 A tag keeps one version, and cannot move in one step. An open transaction keeps all versions from its base on, but its lease is at most an hour, and it blocks a drop.

@@ -34,8 +34,9 @@ These are the blocks that overlap one day, as the mean of 90 days. Of the 100 up
 | One compaction | 561 | 9.1 |
 | Two deletes of a customer, each of about 95 blocks | 561 | 9.1 |
 
-Each upsert adds one tiny block that spans its keys, so a table with scattered upserts needs compaction as one with small appends does. Letting an upsert absorb the
-earlier tiny blocks would avoid that, but then upserts of different keys would conflict.
+Each upsert adds one tiny block that spans its keys. So an upsert now merges the earlier ones in its own commit, once there are three. That was first rejected, because concurrent upserts would all merge
+the same blocks and conflict. It therefore merges only in its first attempt, and only if the database did not change during its lookup. A compaction after the commit would need no such test, but one call would then make two versions.
+A busy database still needs compaction.
 
 ## Sorting
 

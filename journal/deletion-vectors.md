@@ -29,7 +29,12 @@ A rewrite that loses to an upsert keeps its copies. It maps the new marks to the
 its plan, because copying the winner's new block would give the next upsert time to win too.
 
 It must still commit between two upserts that mark its blocks. Beside 13 upserts a second, the first benchmark's compaction did not commit until the load ended, after 14 s: it waited up to 2 s between attempts, a delay meant
-for rewrites that compete with each other. An attempt that only inherited marks now repeats at once. At far higher rates it can still fail after its 100 attempts. Mapping the marks at the leader would end that, and is not built.
+for rewrites that compete with each other. An attempt that only inherited marks now repeats at once. At far higher rates it could still fail after its 100 attempts, and a Python delete, which inherited nothing, at any steady rate.
+
+So a rewrite now declares **moves**: where the rows of each removed block went. The leader marks there what was marked since, and a test with an upsert before every attempt commits at the second. Java sends them only after a conflict,
+because a sort lists the position of each row. Python always does. Beyond 4,096 blocks or a million listed rows, the client still inherits by itself.
+
+No attempt that copied nothing waits now, up to the 16th. The delay grew with each loss, and so favored the upserts that came later.
 
 An upsert with an order column keeps its rows in memory, and writes them only after the lookup. Staging them first and marking the outdated ones would need no memory, but a repeated file is outdated as a whole, which exceeds any limit on marks.
 
@@ -69,6 +74,9 @@ it also covers clients of earlier releases, which name no vector and so expect n
 A commit in several steps checks each removal in its own step. That suffices, because any other version first undoes those steps. Its fingerprint covers the
 expected vectors, so a later attempt with other ones cannot inherit the checks. Marks are written only in the last step, and so need no undoing.
 
+A move replaces that comparison by one of rows. The client lists the marks that it saw, each of which its copies omit or inherit. The leader refuses the commit if one is gone, which only a restore causes, and otherwise marks each further row in the copy.
+A further row that the commit deletes is a conflict too, so that its row count stays exact. Moves are checked in the last step, and the fingerprint names their blocks, so no attempt without them can skip a check.
+
 **R61** refuses a listing or a read of a marked block unless the request accepts vectors. A new metadata version for the whole table would have been simpler, but it would
 stop old programs from appending, and would stay after the marks are applied. A listing must fail too, because an old client computes `count(*)` from it. The one
 exception is the listing of a single first block, with which old clients read a table's schema.
@@ -86,3 +94,8 @@ Two races shaped that rule.
   scan. So a scan that deletes a vector and must be repeated counts as blocked.
 
 Computing the answer in `get_erasure` alone would need no stored state, but its work would be unbounded, and it could not close the first race.
+
+## Retention
+
+A policy expired versions, but never rewrote a block, so a replaced row stayed for good and the erasure stayed blocked. The leader now rewrites the blocks that have a mark in the oldest retained version. Rewriting every
+marked block at each expiry would rewrite a table with scattered corrections ten times in a retention. This does it once, at the price that the row lasts for two retentions.

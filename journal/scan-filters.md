@@ -58,7 +58,16 @@ Python's executors refuse work once the main thread has ended, which would have 
 A lookup by an unsorted key reads the whole key column, and only a sort key avoids that. A scan of all rows from Python is eight times slower than Parquet. A node decodes, validates and compresses each block again,
 and the view's `LIMIT` probably makes DuckDB consume the batches on one thread. In a profile of the node, decoding took 29% and validation 16%. Bounds that nobody read took 21%, and are no longer computed.
 
+## Joins, filtered limits and UUIDs
+
+DuckDB gives a table function no run-time filter. So if the other side of an equality is up to four blocks of a table, they are read first, and each key becomes a range. Where that table has no filter and its keys skip no block, they are dropped:
+the keys of a dimension match every row, and testing each would only cost time.
+
+A filter of ranges may be too wide, and so cannot count the rows for a `LIMIT`. `PlanPredicate` proves single rows instead, for comparisons with constants. The latest 20 refunds fetch 0.17 MB.
+
+Release 0.1.0 stored UUIDs as text, with the bounds of that text. Their keys therefore start with a byte that no text has. A `commit_rows` without a job summary gets no such bounds, because its key's digest covers the metadata.
+
 ## Open
 
-- A filter that is known only at run time, such as a join with a calendar, skips nothing. Neither does `ORDER BY ... LIMIT` under a filter.
-- `UUID`, `BOOLEAN` and `TIME` have no bounds.
+- The result of a scalar subquery skips nothing, nor do the keys of any but the first join.
+- `BOOLEAN` and `TIME` have no bounds.
