@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RoutingTest {
     private VirtualCluster cluster = VirtualCluster.startBalanced(1, 3, 6);
@@ -151,7 +150,6 @@ class RoutingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A lost probe lengthens the next timeouts", withExceptions = AssertionError.class)
     void blockReadLeavesAnIsolatedLeaderAsSoonAfterABriefLossOfAllItsRequests() {
         // The loss hits a probe in about a quarter of the seeds.
         for (int seed = 1; seed <= 50; seed++) {
