@@ -70,6 +70,9 @@ Each entry records one design decision: the problem, the options with their figu
 - [Overload](overload.md)
 - [Isolating the tenants of a shard](isolation.md)
 - [Stability under overload](stability.md)
+- [Hundreds of small, uneven hosts](large-clusters.md)
+- [The shard count for 900 TB](shard-count.md)
+- [Stores with a limit for each key, and idle watches](store-limits.md)
 - [Large blocks on a limited network](network-saturation.md)
 - [Log streams and placement on real machines](real-machines.md)
 - [Memory that a sender holds](sender-memory.md)

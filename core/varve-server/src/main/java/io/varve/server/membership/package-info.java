@@ -5,8 +5,9 @@
  *   <li>Each node rewrites its record {@code nodes/ID} every 2 s, and less often in a large cluster ({@code Heartbeat}). A new node lists
  *       the records, and later listings are rare. A node deletes the record of a suspected one that has not changed for three intervals,
  *       provided that its own writes succeeded meanwhile.
- *   <li>Gossip pushes changes to a node's neighbors: the next three on the ring of ids, and one at each power-of-two distance. Every probe
- *       carries digests of the view, and its response repairs the entries that differ.
+ *   <li>Gossip pushes changes to a node's neighbors: the next three on the ring of ids, and one at each power-of-two distance. Probes
+ *       carry digests of the view, and their responses repair the entries that differ. Both have a limited rate.
+ *   <li>A node probes the next three on the ring, and the leaders whose candidate it is. It only pings the other nodes of its sample.
  *   <li>A node that learns that it is suspected or removed announces a higher incarnation, which overrides the claim. It answers only
  *       peers that share its store (R17).
  * </ul>

@@ -8,7 +8,7 @@
  *       link ({@code LinkMeter}). A shard's weight is its load with a lower bound, so a quiet cluster balances shards by count.
  *   <li>{@code Placement} is a pure function of that view, on which all nodes agree: the {@code Capacities}, the {@code LeaderSet} and
  *       each shard's candidates. The first candidate is the standby. Failovers and shutdowns need nothing more.
- *   <li>The planner is the leader of shard 0. While the cluster has load, it polls the leaders and some spares five times a second, and
+ *   <li>The planner is the leader of shard 0. While the cluster has load, it polls the leaders and some spares up to five times a second, and
  *       {@code NodeReports} classifies them. The next node polls too, and judges only the planner.
  *   <li>{@code MovePlan} is a pure function from all that to handovers, which {@code Planner} orders. {@code Evictor} lets the standbys
  *       take over from a node that is too slow for a handover.
@@ -33,8 +33,9 @@
  *
  * <h2>Standbys and handovers</h2>
  *
- * A leader spreads its standbys over up to eight other leaders, and sends each the log since the checkpoint and then every durable
- * segment. A new standby costs that copy, so standbys change with membership and not with load. The standby and two further candidates
+ * A leader spreads its standbys over up to eight other leaders, or over two spares in a large cluster. It sends each the log since the
+ * checkpoint and then every durable segment. A new standby costs that copy, so standbys change only with membership, or when the load doubles.
+ * The standby and two further candidates
  * always have a probe to the leader outstanding, and a later candidate waits for each earlier one that it does not suspect.
  *
  * <p>In a handover, the leader sends the log to the target, which loads the indexes or declines. The target claims the shards in their

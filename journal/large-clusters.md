@@ -1,0 +1,68 @@
+# Hundreds of small, uneven hosts
+
+## The problem
+
+Placement was built on eight equal leaders with 32 shards each. On 24 and on 300 virtual machines, a leader has two or three shards, and the hosts withhold 15 to 50% of the CPU time unevenly.
+The first packet to a peer that was silent for 30 s can be seconds late. Those clusters collapsed without a fault, because each reaction to a slow node created more slow nodes.
+
+| Observed, one run each | Cause | Change |
+|---|---|---|
+| Four leaders shed 400 commits/s each for a minute, beside 15 idle spares | Spares joined only if half of the leaders were saturated | Any strained leader gives half of its load to a calm spare. This replaces that rule |
+| The busiest shard had eight leaders in 30 s | Each successor got its backlog, was an outlier, and was evicted | A node with 1.5 times the median weight is evicted only after 8 s, and not within a minute of receiving a shard |
+| A failure overloaded the next leaders | The leaders have room for one failure together, but only two or three of them inherit | With ten or more leaders, standbys are spares |
+| After a seal, store reads rose from 1,600 to 16,700 a second | A standby that answered after 2 s made every node replay the log | A read is shed instead, if the standby answers a ping |
+| 300 seals in two minutes under network load | Probes were late by more than five times the timeout | The timeout doubles with each leader that refutes a suspicion, from the second on |
+| 123 evictions among 300 nodes, most for a round trip of 500 ms to a new leader | Its clients were connecting, and its successor had the same problem | In a large cluster a slow node hands over, and a new leader has 15 s |
+| A third of the shards had no leader while 8% of the keys timed out | Nodes were evicted for those keys, which their successors needed too | No eviction while three nodes report store faults, except after a minute without a log write |
+| The leaders grew from 8 to 130 too slowly | Every failover froze the planner for 1.5 s | It does not freeze in a large cluster, which starts with a quarter of its nodes as leaders |
+| 2,700 listings of the log a second | After a takeover, each leader listed all streams | It lists the streams that it watches |
+
+The changes ran on real machines only together. In virtual time, each of these tests fails without its change:
+
+| Test | Before | After |
+|---|---|---|
+| `RoutingTest.onlyCandidatesReplayTheLogWhileTheStandbyIsBusy` | 11 of 11 nodes replay | At most 3 |
+| `FleetFaultTest.overloadedPartOfTheStoreFailsNoNode` | 12 streams are sealed | None |
+
+An earlier form of `UnevenHostsTest`, with 24 nodes, failed all three scenarios before the changes. The doubling timeout and the narrower listings have no measurement of their own.
+
+## What grew with the cluster
+
+These are requests of one node in a second, among 300 in virtual time, while the load spreads from 8 to 153 leaders. Each is one seed.
+
+| | Before | After | Change |
+|---|---|---|---|
+| Gossip | 117 | 37 | The interval grows from 20 to 250 ms with the member count |
+| Bytes of probes | 23 KB | 11 KB | Digests are sent at that interval, and not with every probe |
+
+- **Probes fed themselves.** An answer that was 75 ms late made a node probe all 60 targets, and any late one of those did so again. On a starved machine, membership used 45% of each node's CPU time.
+  The 47 nodes that only show a node its side of a partition are now pinged, and trigger nothing. They are pinged every 18 s anyway, which keeps their paths open.
+- **The planner polled** 130 leaders 870 times a second. It now sends at most about 500 requests.
+- **A first contact** may take 5 s if other nodes count the target as live.
+
+## A crash at 75% CPU
+
+`ControlCostTest.crashCostsOneReadOfTheStream` had passed narrowly, and any change failed one of its seeds. Each row includes those above it.
+
+| Change | Slowest commit on seeds 1 to 8, ms |
+|---|---|
+| No probes of other nodes for an exit that is confirmed | 542-1,317 |
+| No reads of roots for it either | 566-1,301 |
+| Standbys are balanced by weight when the load doubles | 553-1,222; one seed above 810 |
+| **Speculation follows the wait of the last 100 ms** | 449-615 |
+
+A successor had kept sending copies and read-backs for its own log, about 29% of its CPU time, during the first 400 ms. The mean wait of a second needed that long to rise.
+
+## What failed
+
+- Counting the standbys' own weights when choosing them: two seeds above 1,000 ms.
+- Limiting the digests of a new node too. Its first probe went to its own dead predecessor, so it had no view for a second, and claimed every shard.
+- Measuring no link under low CPU pressure, against false saturations. It was reverted without a clear result.
+- Thirty nodes and the simulator at equal priority on four cores. The simulator starved, so `bench members` lowers the nodes' priority.
+
+## Left
+
+- A node's capacity is still an estimate. A relieved leader is refilled after its hold, and is relieved again, at doubling intervals.
+- Probes share the server's network threads with thousands of clients, which is the probable cause of those round trips.
+- In a large cluster, a leader that is suspected and refutes that in turn gets no relief, and is evicted only after 8 s.
+- An idle leader of a small cluster answers 140 held probes a second and sends as many. That took 0.13 cores on an overloaded machine, without the optimizing compiler.
