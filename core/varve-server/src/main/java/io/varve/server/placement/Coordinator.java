@@ -46,6 +46,9 @@ public final class Coordinator {
     /** A slow node never receives its whole share. */
     private static final long MAX_RAMP_MILLIS = 30_000;
 
+    /** Listing the uploaders visits all members, and a spare needs that list only once it leads. */
+    private static final long SPARE_CAPACITY_INTERVAL_MILLIS = 1000;
+
     private static final long DRAIN_TIMEOUT_MILLIS = 8000;
     private static final long LEAVE_TIMEOUT_MILLIS = 1000;
 
@@ -88,6 +91,7 @@ public final class Coordinator {
     private long lastSettledMillis;
     private long lastUpdateMillis;
     private long lastGossipMillis;
+    private long nextCapacityUpdateMillis;
 
     /** When every shard last had a leader in the leader set. */
     private long lastCompleteMillis;
@@ -213,7 +217,10 @@ public final class Coordinator {
         reporter.takeSample(
                 controllers.getWriteStallNanos(), placement.isIdle(), ledShards, controllers.isTakingOverFromPeer());
         announcer.announceLoads(ledShards, placement, reporter.isUnderPressure());
-        updateUploadCapacity();
+        if (!ledShards.isEmpty() || loop.getUptimeMillis() >= nextCapacityUpdateMillis) {
+            nextCapacityUpdateMillis = loop.getUptimeMillis() + SPARE_CAPACITY_INTERVAL_MILLIS;
+            updateUploadCapacity();
+        }
         linkGate.setLimit(reporter.getActiveByteLimit());
         reporter.updateAllowance(linkAllowance);
         controllers.checkRoots();
