@@ -58,6 +58,8 @@ A successor had kept sending copies and read-backs for its own log, about 29% of
 - Counting the standbys' own weights when choosing them: two seeds above 1,000 ms.
 - Limiting the digests of a new node too. Its first probe went to its own dead predecessor, so it had no view for a second, and claimed every shard.
 - Measuring no link under low CPU pressure, against false saturations. It was reverted without a clear result.
+- A longer grace for answers that keep getting later, for `ControlCostTest.starvationOfHalfOfTheNodesCreatesNoWork`. The first seals there come 420 to 640 ms after a sudden, thirtyfold starvation, before any answer was late.
+  Nothing tells that from a pause, whose target is 750 ms. The test stays an expected failure.
 - Thirty nodes and the simulator at equal priority on four cores. The simulator starved, so `bench members` lowers the nodes' priority.
 
 ## Left
