@@ -75,6 +75,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Stores with a limit for each key, and idle watches](store-limits.md)
 - [Large blocks on a limited network](network-saturation.md)
 - [Log streams and placement on real machines](real-machines.md)
+- [The full load on real machines, and where its time goes](full-load.md)
 - [Memory that a sender holds](sender-memory.md)
 - [Shards leave nodes that have lost a part of the store](shard-evacuation.md)
 
