@@ -150,14 +150,24 @@ class Member(_message.Message):
     def __init__(self, node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., incarnation: _Optional[int] = ..., state: _Optional[_Union[Member.State, str]] = ..., capacity: _Optional[_Union[NodeCapacity, _Mapping]] = ..., revision: _Optional[int] = ..., evicted: bool = ..., store_impaired: bool = ..., reports_store_fault: bool = ...) -> None: ...
 
 class NodeCapacity(_message.Message):
-    __slots__ = ("target_load", "link_bytes_per_second", "sustained_bytes_per_second")
+    __slots__ = ("target_load", "link_bytes_per_second", "sustained_bytes_per_second", "steal")
+    class Steal(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        STEAL_LOW: _ClassVar[NodeCapacity.Steal]
+        STEAL_MEDIUM: _ClassVar[NodeCapacity.Steal]
+        STEAL_HIGH: _ClassVar[NodeCapacity.Steal]
+    STEAL_LOW: NodeCapacity.Steal
+    STEAL_MEDIUM: NodeCapacity.Steal
+    STEAL_HIGH: NodeCapacity.Steal
     TARGET_LOAD_FIELD_NUMBER: _ClassVar[int]
     LINK_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     SUSTAINED_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    STEAL_FIELD_NUMBER: _ClassVar[int]
     target_load: int
     link_bytes_per_second: int
     sustained_bytes_per_second: int
-    def __init__(self, target_load: _Optional[int] = ..., link_bytes_per_second: _Optional[int] = ..., sustained_bytes_per_second: _Optional[int] = ...) -> None: ...
+    steal: NodeCapacity.Steal
+    def __init__(self, target_load: _Optional[int] = ..., link_bytes_per_second: _Optional[int] = ..., sustained_bytes_per_second: _Optional[int] = ..., steal: _Optional[_Union[NodeCapacity.Steal, str]] = ...) -> None: ...
 
 class ShardLeader(_message.Message):
     __slots__ = ("shard", "epoch", "node", "revision", "load", "standby_id", "byte_load")

@@ -3,6 +3,7 @@ package io.varve.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.server.placement.PlacementOptions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -75,6 +76,34 @@ class UnevenHostsTest {
 
         assertThat(load.awaitPercentile(crash.commitMillis(), 100)).isLessThan(1500);
         assertThat(streams.sealedProcesses).containsExactly(killed);
+    }
+
+    @Test
+    void hostsThatGetTheirCpuTimeTakeOverFromThoseThatLoseIt() {
+        startCluster(12, RATE / 9);
+        List<VirtualProcess> starved = new ArrayList<>(listLeaders().subList(0, 3));
+        cluster.processes.values().stream()
+                .filter(process -> !listLeaders().contains(process))
+                .limit(18)
+                .forEach(starved::add);
+        starved.forEach(process -> process.getEnvironment().setStealShare(0.5));
+
+        runLoad("steal", RATE / 4, 30);
+
+        assertThat(listLeaders()).hasSizeGreaterThanOrEqualTo(12).doesNotContainAnyElementsOf(starved);
+        assertThat(streams.sealedProcesses).isEmpty();
+    }
+
+    @Test
+    void stealOnAllHostsMovesNoShard() {
+        startCluster(12, RATE / 9);
+        cluster.processes.values().forEach(process -> process.getEnvironment().setStealShare(0.5));
+        runLoad("start", RATE / 4, 15);
+        List<VirtualProcess> leaders = listLeaders();
+
+        runLoad("steal", RATE / 4, 15);
+
+        assertThat(listLeaders()).containsExactlyInAnyOrderElementsOf(leaders);
     }
 
     private void startCluster(int minLeaderCount, int targetLoad) {

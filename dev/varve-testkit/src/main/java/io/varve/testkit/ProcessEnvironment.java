@@ -3,6 +3,7 @@ package io.varve.testkit;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.runtime.HostCpuTime;
 import io.varve.protocol.runtime.HostUptime;
 import io.varve.protocol.runtime.ThreadPressure;
 import java.time.Duration;
@@ -45,6 +46,7 @@ public final class ProcessEnvironment implements Environment {
     private long usedCpuNanos;
     private long wallOffsetMillis;
     private Supplier<Optional<HostUptime>> hostUptime = Optional::empty;
+    private Supplier<HostCpuTime> hostCpuTime = () -> HostCpuTime.UNKNOWN;
     private boolean isPaused;
     private boolean isKilled;
 
@@ -84,6 +86,18 @@ public final class ProcessEnvironment implements Environment {
     public void setHostUptime(long bootId, Duration uptime) {
         long bootMillis = environment.currentTimeMillis() - uptime.toMillis();
         hostUptime = () -> Optional.of(new HostUptime(bootId, environment.currentTimeMillis() - bootMillis));
+    }
+
+    /** Makes the host report that one CPU is demanded from now on, of which {@code share} is withheld. No task becomes slower. */
+    public void setStealShare(double share) {
+        long startMillis = environment.currentTimeMillis();
+        HostCpuTime start = hostCpuTime.get();
+        hostCpuTime = () -> {
+            double elapsedMillis = (double) (environment.currentTimeMillis() - startMillis);
+            return new HostCpuTime(
+                    start.busyMillis() + (long) ((1 - share) * elapsedMillis),
+                    start.stealMillis() + (long) (share * elapsedMillis));
+        };
     }
 
     /** Sets how long a thread stalls before each task, while the other threads of the process continue. */
@@ -131,6 +145,11 @@ public final class ProcessEnvironment implements Environment {
     @Override
     public Optional<HostUptime> readHostUptime() {
         return hostUptime.get();
+    }
+
+    @Override
+    public HostCpuTime readHostCpuTime() {
+        return hostCpuTime.get();
     }
 
     @Override

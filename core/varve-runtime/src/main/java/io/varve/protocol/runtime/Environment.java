@@ -20,6 +20,10 @@ public interface Environment {
         return Optional.empty();
     }
 
+    default HostCpuTime readHostCpuTime() {
+        return HostCpuTime.UNKNOWN;
+    }
+
     /** Returns a generator for use on the calling thread. */
     RandomGenerator getRandom();
 

@@ -59,6 +59,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public HostCpuTime readHostCpuTime() {
+        return HostCpuTime.readFile(Path.of("/proc/stat"));
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return RANDOM.get();
     }

@@ -7,6 +7,7 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.HostCpuTime;
 import io.varve.protocol.runtime.ThreadPressure;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.PeerRequest;
@@ -48,6 +49,10 @@ public final class ControlLoop implements Executor {
 
     public ThreadPressure getThreadPressure() {
         return environment.getThreadPressure();
+    }
+
+    public HostCpuTime readHostCpuTime() {
+        return environment.readHostCpuTime();
     }
 
     /** Returns a random duration between one half and three halves of {@code millis}. */

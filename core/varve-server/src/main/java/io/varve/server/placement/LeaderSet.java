@@ -35,7 +35,8 @@ final class LeaderSet {
         Predicate<Member> isLeading =
                 member -> leaderIds.contains(member.getNode().getId());
         rankedMembers = activeMembers.stream()
-                .sorted(Comparator.comparing(member -> !isLeading.test(member)))
+                .sorted(Comparator.comparing((Member member) -> !isLeading.test(member))
+                        .thenComparing(member -> member.getCapacity().getSteal()))
                 .toList();
         size = Math.max((int) activeMembers.stream().filter(isLeading).count(), countRequiredNodes((double) totalLoad));
         retainedCount = Math.min(size, countRequiredNodes(SURPLUS_LOAD_FACTOR * (double) totalLoad));
@@ -45,7 +46,7 @@ final class LeaderSet {
         return rankedMembers.subList(0, size);
     }
 
-    /** Returns the other active members, in the order in which they would join the set. */
+    /** Returns the other active members, in the order in which they would join the set: those that get their CPU time first. */
     List<Member> getSpares() {
         return rankedMembers.subList(size, rankedMembers.size());
     }

@@ -43,6 +43,7 @@ final class NodeReporter {
     private final TimedStore store;
     private final Supplier<CompletableFuture<Void>> warmUp;
     private final DecisionRate decisionRate = new DecisionRate();
+    private final StealMeter stealMeter;
     private LinkMeter.Estimate link;
     private NodeCapacity capacity;
     private long logStallMillis;
@@ -59,6 +60,7 @@ final class NodeReporter {
         this.heartbeat = heartbeat;
         this.store = store;
         this.warmUp = warmUp;
+        stealMeter = new StealMeter(loop::readHostCpuTime);
         link = store.updateLinkEstimate();
         capacity = NodeCapacity.newBuilder().setTargetLoad(targetLoad).build();
     }
@@ -85,6 +87,10 @@ final class NodeReporter {
     }
 
     private void updateCapacity() {
+        NodeCapacity.Steal steal = stealMeter.updateClass(loop.getUptimeMillis());
+        if (steal != capacity.getSteal()) {
+            capacity = capacity.toBuilder().setSteal(steal).build();
+        }
         link = store.updateLinkEstimate();
         if (link.measuredRate() > 0 && capacity.getLinkBytesPerSecond() == 0) {
             LOGGER.info("The link to the store is saturated at {} MB/s", link.measuredRate() / 1_000_000);

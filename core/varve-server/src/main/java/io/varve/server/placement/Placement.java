@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import com.google.common.math.Quantiles;
 import io.varve.engine.shard.UploadCapacity;
 import io.varve.protocol.v1.Member;
+import io.varve.protocol.v1.NodeCapacity;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.ShardLeader;
 import java.util.ArrayList;
@@ -173,8 +174,25 @@ final class Placement {
                 listUploaders(leaderSet.getMembers(), leaderId));
     }
 
+    /** Returns whether node {@code nodeId} loses much of its CPU time, and the next spare hardly any. */
+    boolean hasSpareWithLessSteal(String nodeId) {
+        Member member = activeMembersById.get(nodeId);
+        return member != null
+                && hasHighSteal(member)
+                && leaderSet.getSpares().stream()
+                        .limit(1)
+                        .anyMatch(spare -> spare.getCapacity().getSteal() == NodeCapacity.Steal.STEAL_LOW);
+    }
+
+    private static boolean hasHighSteal(Member member) {
+        return member.getCapacity().getSteal() == NodeCapacity.Steal.STEAL_HIGH;
+    }
+
     private List<String> listUploaders(List<Member> candidates, String leaderId) {
+        boolean hasChoice =
+                2 * candidates.stream().filter(Placement::hasHighSteal).count() <= candidates.size();
         return candidates.stream()
+                .filter(member -> !(hasChoice && hasHighSteal(member)))
                 .filter(member -> !member.getStoreImpaired() && !member.getReportsStoreFault())
                 .map(Member::getNode)
                 .filter(node -> !node.getId().equals(leaderId))
@@ -300,7 +318,8 @@ final class Placement {
             return spares.subList(spares.size() / 3, spares.size()).stream()
                     .collect(Comparators.least(
                             SPARE_STANDBY_COUNT,
-                            Comparator.comparing(Member::getNode, compareByHash(leaderId.hashCode()))));
+                            Comparator.comparing(Placement::hasHighSteal)
+                                    .thenComparing(Member::getNode, compareByHash(leaderId.hashCode()))));
         }
         List<Member> others = setMembers.values().stream()
                 .filter(member -> !member.getNode().getId().equals(leaderId))

@@ -134,7 +134,7 @@ final class Planner {
         if (placement.hasCommonStoreFault() && !entry.hasThreadWait()) {
             return Relief.NONE;
         }
-        if (entry.degradedMillis >= Evictor.MIN_OUTLIER_MILLIS
+        if ((entry.degradedMillis >= Evictor.MIN_OUTLIER_MILLIS || placement.hasSpareWithLessSteal(id))
                 && placement.usesSparesAsStandbys()
                 && !placement.hasFarMoreLoadThanPeers(id)
                 && newestEpochAges.applyAsLong(id) >= WARM_UP_MILLIS) {
