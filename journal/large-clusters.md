@@ -15,6 +15,7 @@ The first packet to a peer that was silent for 30 s can be seconds late. Those c
 | 123 evictions among 300 nodes, most for a round trip of 500 ms to a new leader | Its clients were connecting, and its successor had the same problem | In a large cluster a slow node hands over, and a new leader has 15 s |
 | A third of the shards had no leader while 8% of the keys timed out | Nodes were evicted for those keys, which their successors needed too | No eviction while three nodes report store faults, except after a minute without a log write |
 | The leaders grew from 8 to 130 too slowly | Every failover froze the planner for 1.5 s | It does not freeze in a large cluster, which starts with a quarter of its nodes as leaders |
+| Among 100 nodes, one relief was followed by about 18 further moves | A few shards never weigh the same, so the balancer always found a move | In a large cluster, a leader keeps its shards up to 115% of its capacity |
 | 2,700 listings of the log a second | After a takeover, each leader listed all streams | It lists the streams that it watches |
 
 The changes ran on real machines only together. In virtual time, each of these tests fails without its change:
@@ -39,6 +40,9 @@ These are requests of one node in a second, among 300 in virtual time, while the
   The 47 nodes that only show a node its side of a partition are now pinged, and trigger nothing. They are pinged every 18 s anyway, which keeps their paths open.
 - **The planner polled** 130 leaders 870 times a second. It now sends at most about 500 requests.
 - **A first contact** may take 5 s if other nodes count the target as live.
+
+`FleetFaultTest` ran once with 1,000 nodes, 120,000 databases and 2,000 commits/s, with late first packets, pauses of up to 200 ms on every node, and a crash. A node sent 44 to 59 control requests a second,
+against 31 to 43 among 60 nodes. The cluster stayed stable, but the test failed: one of 64 leaders was sealed needlessly. Two pauses in a row are the probable cause. Among 60 nodes, eight seeds pass.
 
 ## A crash at 75% CPU
 

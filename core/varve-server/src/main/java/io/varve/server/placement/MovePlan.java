@@ -46,6 +46,8 @@ record MovePlan(
     /** Twice the tolerance of the {@link Balancer}. */
     private static final double URGENT_UTILIZATION_FACTOR = 1.3;
 
+    private static final double ACCEPTABLE_UTILIZATION = 1.15;
+
     /** Bounds the burst of work on the target of idle shards. */
     private static final int MAX_MOVE_SHARD_COUNT = 64;
 
@@ -178,8 +180,16 @@ record MovePlan(
     private boolean isPinned(ShardLeader shard) {
         String id = shard.getNode().getId();
         return !placement.isIdle()
-                && (shard.getShard() == 0 || (wasMovedRecently.test(shard.getShard()) && !isUrgent(id)))
+                && (shard.getShard() == 0
+                        || hasAcceptableLoad(id)
+                        || (wasMovedRecently.test(shard.getShard()) && !isUrgent(id)))
                 && !isOverloaded(id);
+    }
+
+    /** With a few shards on each leader, their weights are never equal, and each move would cause further ones. */
+    private boolean hasAcceptableLoad(String id) {
+        return placement.usesSparesAsStandbys()
+                && (double) placement.getNodeWeight(id) <= ACCEPTABLE_UTILIZATION * placement.getCapacity(id);
     }
 
     private boolean mayReceive(String id, Set<String> usedIds) {

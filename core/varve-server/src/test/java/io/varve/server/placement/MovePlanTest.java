@@ -88,6 +88,23 @@ class MovePlanTest {
         assertThat(moveCount).isEqualTo(movedShards.cardinality());
     }
 
+    @Test
+    void largeClusterWithinItsCapacityMovesNoShardForNoise() {
+        createCluster(300, 0);
+        setRate(FULL_RATE / 2, 0);
+        IntStream.range(0, 50).forEach(round -> applyRound());
+        moveCount = 0;
+
+        for (int round = 0; round < 50; round++) {
+            movedShards.clear();
+            setRate(FULL_RATE / 3, 0.3);
+            applyRound();
+        }
+
+        assertThat(shards.stream().map(ShardLeader::getNode).distinct()).hasSizeGreaterThan(40);
+        assertThat(moveCount).isZero();
+    }
+
     private void createCluster(int nodeCount, int sustainedMegabytes) {
         IntStream.range(0, nodeCount)
                 .forEach(index -> members.add(Member.newBuilder()
