@@ -36,7 +36,7 @@ These are the blocks that overlap one day, as the mean of 90 days. Of the 100 up
 
 Each upsert adds one tiny block that spans its keys. So an upsert now merges the earlier ones in its own commit, once there are three. That was first rejected, because concurrent upserts would all merge
 the same blocks and conflict. It therefore merges only in its first attempt, and only if the database did not change during its lookup. A compaction after the commit would need no such test, but one call would then make two versions.
-A busy database still needs compaction.
+A busy database still needs compaction. After 100 upserts of 1,000 keys each, 10.1 blocks overlap one day, and after the load 6.1. The store received 0.44 MB for each.
 
 ## Sorting
 

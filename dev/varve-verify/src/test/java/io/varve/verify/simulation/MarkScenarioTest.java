@@ -64,6 +64,18 @@ final class MarkScenarioTest extends ScenarioTestBase {
     }
 
     @Test
+    void refusesAMoveOfABlockThatStaysOrWithUnorderedRows() {
+        BlockInfo block = appendBlock();
+        RowMove move = RowMove.newBuilder().setBlockId(block.getId()).build();
+
+        assertThatThrownBy(() -> await(newAppend()
+                        .declareMoves(TABLE, List.of(move), List.of(4))
+                        .commitAsync()))
+                .hasMessageContaining("expected ascending ones of removed_block_ids");
+        assertThatThrownBy(() -> moveBlock(block, List.of(1, 0))).hasMessageContaining("expected ascending rows");
+    }
+
+    @Test
     void disjointMarksAddUpAndARowIsMarkedOnce() {
         BlockInfo block = appendBlock();
         markRow(block, 0);
