@@ -66,6 +66,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [Placement that sees links](narrow-links.md)
 - [Telling a silent leader from a slow store](client-failure-detection.md)
 - [One flow controller in the client](client-flow-control.md)
+- [Credits, paced probes and known nodes](credits.md)
+- [Cold start and backpressure](cold-start.md)
 - [One pool and one fair queue](flow-control.md)
 - [Overload](overload.md)
 - [Isolating the tenants of a shard](isolation.md)

@@ -107,3 +107,41 @@ Both cases ran side by side on 32 idle cores, with a warm-up of 60 s and a windo
 | | 03cb2e72 | 813 and 766 | 29,192 and 30,459 | 2,524 and 2,403 | 0 |
 
 Neither case passed on 03cb2e72. The p99 with spares was 2.6 and 1.4 s against a limit of 1 s, and the overload left outcomes uncertain, which the runs in virtual time had not shown.
+
+## The uncertain outcomes, and the goodput
+
+A run with `tc tbf` that logged every error traced both. It had three links of 400 Mbit/s, and all processes on four cores.
+
+**All 4,761 uncertain commits had a key, and none had been sent.** The client had refused them at `maxPendingBytes`. An earlier run of the key may have committed, so a plain error needs a resolve (R11), and only a shed by a node got one.
+The tests in virtual time had given the client enough memory. Such a call now drops its blocks and resolves its key, exactly as after a shed: no attempt of it exists, and the resolve finds or fences the earlier runs.
+It cannot compare its content any more, so an earlier commit is reported as `AlreadyCommittedException`. Beyond 8,192 waiting resolves the outcome is uncertain again, because nothing else would bound their memory.
+
+**The nodes kept their blocks inline,** with 20 MB/s in and 50 out. Uploads began only when writes took over 500 ms, and the clients' windows kept them faster. `LinkAllowance` now follows the link's measurement.
+
+| Option | Assessment |
+|---|---|
+| Upload while the link is saturated | That ends the saturation, so the paths would alternate every few seconds. Not built |
+| Upload whatever exceeds the measured rate, for good | A false measurement would never be refuted, because uploads halve the bytes. Not built |
+| **A token bucket at three quarters of that rate, which doubles every minute** | Chosen |
+
+These are single runs on four cores of a busy machine, with twice the load that the links carry inline. With 400 Mbit/s, those cores were the limit.
+
+| Links | Build | Commits/s | Share of the inline capacity | Uncertain |
+|---|---|---|---|---|
+| 400 Mbit/s | Before | 837 | 84% | 4,026 |
+| | Resolves, credits and the allowance | 777 | 78% | 0 |
+| 200 Mbit/s | Before, with a shorter warm-up in which no key met the limit | 705 | 142% | 0 |
+| 160 Mbit/s | After, and after the next changes | 609 and 659 | 153% and 165% | 0 |
+
+## Starvation
+
+- Commits with a key could not be displaced, so they filled the client's memory and waited until 52 s. A large one is now displaced and resolved after 8 s. A small one is not, because its resolve costs as much as the commit.
+- A backlog that has waited 8 s gets half of the window. Strict alternation delayed a trickle of new calls, so only their excess over the backlog's permits counts.
+- With six nodes and 60% load, some commits still waited 50 s beside half-idle links. Their window probably stayed at two calls, because the latency that it follows came from the traffic of other databases.
+  A backlog now gets one further permit for every two such commits. Only a scripted test shows that this works.
+
+## False saturations
+
+On 300 hosts, a few slow servers of the store made 195 measurements of 1 to 70 MB/s, and their median cut the budget of every leader. Three conditions were added:
+nine of ten large writes must be slow, the link must carry half of its recent peak, and an eighth of the leaders must have a measurement before it counts for the cluster.
+A store that is slow for all keys still looks like a link. So did cold spares on a machine without idle CPUs, which measured 1 to 4 MB/s on links of 20 until faster writes refuted it.

@@ -16,6 +16,7 @@ A client also sent every commit above 1 MiB to its first endpoint, so equal conn
 | Their database exceeds the node's budget: its link's as measured, or as assumed if the cluster has spares, and at most its target load | A fixed 50 MiB/s and 80% of the node's large blocks |
 | Their database would delay the small commits of others | The same |
 | The link is saturated, and has a queue | The same |
+| They exceed the [allowance](narrow-links.md#the-uncertain-outcomes-and-the-goodput) of a link that was recently saturated | |
 
 The fixed rate guessed at the link. On a fast one it [cost 13 ms of the median and half as much again in requests](shared-uploads.md#measurement), and saved only bytes. Such a database is now inline again.
 

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Limits a node's inline blocks after its link was saturated, so that the rest is uploaded and crosses the link once instead of twice.
- * It is a token bucket for the bytes that blocks will put on the link. Thread-safe. See journal/upload-policy.md.
+ * It is a token bucket for the bytes that blocks will put on the link. Thread-safe. See journal/narrow-links.md.
  *
  * <p>A link shows its rate only while it is saturated, and a slow store looks the same. So the allowance doubles every minute after
  * the last saturation, and soon limits nothing. A load that still exceeds the link then saturates it again, but only slightly.
