@@ -10,7 +10,8 @@ import java.util.random.RandomGenerator;
  * thread may ask for decisions.
  */
 public final class LoadShedder {
-    private static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** An entry that waits longer is late. */
+    public static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -117,6 +117,7 @@ final class Connection {
         }
         // A read is too small to cause this queue's delay.
         if (shedder.shouldShed(queuedBytes, ThreadLocalRandom::current)
+                && isOldestCallLate()
                 && Requests.getKind(call.request) == Requests.Kind.MUTATION
                 && Requests.isSheddable(call.request)) {
             call.complete(Failures.newOverloadResponse("The send queue for " + address + " is overloaded"));
@@ -131,6 +132,12 @@ final class Connection {
             failUnsentCalls("the transport is closed");
         }
         return true;
+    }
+
+    /** The shedder scales the last delay by the queue's size. After a small request, that predicts a long delay for any block. */
+    private boolean isOldestCallLate() {
+        PendingCall oldest = unsentCalls.peek();
+        return oldest != null && System.nanoTime() - oldest.startNanos > LoadShedder.TARGET_NANOS;
     }
 
     /** Returns whether a new request would wait behind few others. Thread-safe. */
