@@ -24,6 +24,15 @@ The last three rows follow the shards and not the load. 1,000 of the log's reads
 
 `store_mib` included the benchmark's own reference writes: up to 500 objects of 4 KiB a second, or 117 MiB a minute. The report now counts the cluster's objects only, by kind.
 
+One run of an hour had one node with 8 shards, 375 databases, 62 commits/s and filters of ten times their cache, on four shared cores. It committed 20 GiB, at 2.22 store bytes for each payload byte, with no failure or violation.
+
+| After minutes | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| Packs and uploads, MiB | 333 | 292 | 298 | 290 | 338 | 330 |
+| Log, MiB | 131 | 141 | 138 | 135 | 132 | 148 |
+| Index, MiB | 74 | 77 | 85 | 92 | 99 | 106 |
+| Commit p99, ms | 103 | 95 | 110 | 106 | 133 | 104 |
+
 `SteadyStateTest` runs one shard for an hour of virtual time, with a takeover in the middle. In its six periods, packs, uploads and the log held 3.30 to 3.41 MB on average, and the leader sent 59,100 to 60,000 requests.
 The index grew by about 210 bytes a commit, because the ledger keeps a request for seven days.
 
