@@ -24,7 +24,7 @@ An idempotency key cannot compare blocks, because a second run cuts other partit
 ## Streams
 
 The sink's offset counts epochs, and is named after the query's id. A name that the user chooses would skip the first epochs of a new checkpoint without an error. The usual check, "skip an epoch at or below the stored one", also hides a checkpoint that was
-rolled back and a database that was restored, so only the last epoch may be repeated, and anything else fails. One case remains undetected: after someone deletes the last file of `offsets/`, Spark gives that epoch other input, which is then skipped.
+rolled back and a database that was restored, so only the last epoch may be repeated, and anything else fails. Without the last file of `offsets/`, as in a copy that is one epoch old, Spark gives that epoch other input. A second offset holds the epoch's row count to detect this. Other input with the same row count remains undetected, and is skipped.
 
 Spark asks for a source's schema before it says whether the read is a stream. So `_change` needs an option, and a stream without it fails at the first delete, instead of returning deletes as rows.
 

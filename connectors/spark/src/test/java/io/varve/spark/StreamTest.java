@@ -106,6 +106,24 @@ class StreamTest extends SparkTestBase {
         assertRefused(() -> copyRows("checkpoint"), "Epoch 1 was not stored", "already has 3 epochs");
     }
 
+    @ParameterizedTest
+    @CsvSource({"spark/, 2, 1, '1,2,2,3'", "spark-rows/, 1, 2, '1,2'"})
+    void repeatedEpochWithOtherInputIsRefusedUntilAnOffsetIsSet(
+            String prefix, long expectedValue, long value, String expectedIds) throws IOException {
+        copyRows("checkpoint");
+        appendId(2);
+        copyRows("checkpoint");
+        forgetEpoch("commits/1");
+        forgetEpoch("offsets/1");
+        appendId(3);
+        String name =
+                varve.database.getSnapshot().listOffsets(prefix).toList().get(0).name();
+        assertRefused(() -> copyRows("checkpoint"), "it has 2 rows", "already has it with 1", name + " " + value + "'");
+        varve.database.newCommit().resetOffset(name, expectedValue, value).commit();
+        copyRows("checkpoint");
+        assertCopiedIds(expectedIds);
+    }
+
     @Test
     void missingEpochIsRefusedUntilTheOffsetIsSet() {
         copyRows("checkpoint");
