@@ -3,16 +3,18 @@
 ## The problem
 
 The intended load has 300 hosts that share 12,000 databases. With `--endpoints`, each generator had databases of its own, so no tenant had workers on several hosts.
-The generators were aligned by their wall clocks, a failed run printed no figures, and nothing showed which resource had limited a run.
+The generators were aligned by their wall clocks, a failed run printed no figures, and nothing showed where a run's time had gone.
 
-The machines share no files and cannot run commands on each other. They reach only the nodes and the simulators.
+The machines share no files and cannot run commands on each other. They reach only the nodes and the simulators. A full run is expensive, so it must explain its result the first time,
+in about 100 KB for each machine. [full-load.md](full-load.md) has the runs.
 
-## Decisions
+## Coordination and verification
 
-The options below were compared by estimate, not measured.
+These options were compared by estimate, not measured.
 
 **Barriers are objects in the first simulator.** Barriers in a Varve database would fail exactly when the cluster collapses, which is when the report matters most. A start time would need equal clocks.
-Each host starts when its polling finds all hosts ready, so the windows differ by about half a second. Each quiet database has one writer among all hosts, so verifying a conflict compares times of only one clock.
+At first each machine listed the arrivals, which for 350 machines is about 50 MB/s from one simulator. Now one machine lists them, and the others poll one small object. That object also names
+the hosts that remain, so all agree on who was lost.
 
 **The hosts verify, and the merge adds up.** Five minutes at the full rate leave 13 million records of 72 bytes, or 930 MB.
 
@@ -20,17 +22,35 @@ Each host starts when its polling finds all hosts ready, so the windows differ b
 |---|---|
 | The merge reads all records and the store | The machine that merges would need a route to the simulators, which would have to outlive the run |
 | The reports hold all records and all histories | Gigabytes to copy, and a second verifier that works on files |
-| Each host gets all records of its share of the databases (chosen) | It uses the existing verifier, and reports are small. It costs one object for each pair of hosts: 90,000 for 300 |
+| Each host gets all records of some shards (chosen) | It uses the existing verifier, and reports are small. It costs one object for each pair of host and verifier, spread over all simulators |
 
-The merge compares the number of commits sent with the number checked. The choice has a cost: a lost host takes its records with it, and the run is then not verified at all.
+**A lost host takes its records with it.** A version that no record explains then counts as that host's, but only if its content hash is new. So a second apply, or the effect of a commit that a survivor
+saw fail, is still a violation. What cannot be detected is the loss of a commit that only the lost host saw acknowledged, if no later version or read showed it.
 
-**The link's capacity is a required option.** A virtual interface reports no speed, or one that it does not reach. A default would make the report name the wrong resource.
+**Order across hosts needs no synchronized clocks.** Each host reads the first simulator's clock every 5 s, and widens each request's interval by what those round trips leave open.
+On real machines that was at most 23 ms, so a read that is stale by less can escape. Wall clocks would have made a violation depend on NTP.
 
-## What has run
+**The link's capacity is a required option.** A virtual interface reports no speed, or one that it does not reach.
 
-Only a few machines as processes on loopback, at low rates. There, a block that is committed a second time, a database that loses its commits, a killed host and a missing report each fail the verdict.
+## The stages of a commit
 
-One run had three hosts, two stores, 12,000 databases and 150 commits/s, on eight cores of a machine that was overloaded by other work. It collapsed: 858 commits failed and 22 were uncertain, and the reference writes had a median of 824 ms.
-All five reports were complete and named `cpu,steal`, with 42% of the CPU time withheld. Verification found no violation in 4,707 versions.
+Histograms on the nodes cannot tell which stage made the slowest 1% slow, and sampling one commit in a hundred leaves too few of those. So each commit asks for its timing in the response,
+and a worker sums the stages by latency bucket, second and leader. Any percentile's stages then survive a merge. The cost of the timing on the node was not measured by itself.
 
-The thresholds for saturation are assumptions. The benchmark injects no faults.
+## What went wrong
+
+| Symptom | Cause | Change, and its gain by itself |
+|---|---|---|
+| After a takeover, checkpoints failed forever. Delayed reads and repacking were retried for a minute | The simulators discarded 15 of 16 bodies after 10 s, and a new leader reads the footers of recent packs | A discarded body keeps its last 128 bytes. `bench machine` now discards nothing |
+| In a collapse, simulators grew by 100 MB/s | Segments were never discarded, and nothing trimmed them | `--deduplicate`: 5.3 GB of objects took 0.32 GB of heap, for 0.06 cores at 114 MB/s (one run on loopback) |
+| Listings took over a second | A store of 48 servers was listed one server after another, and a seal waits for a listing | All at once. With three leaders killed in one run each, on loopback, the slowest commits fell from 1,306-1,378 ms to 316-712 ms. With 10 servers on starved CPUs, one run each showed no gain: 660 ms before and 927 after |
+| All machines waited for the verifier of the busiest database | Each sample of a block costs a store reader several listings | Samples run concurrently, and a database has at most about 128. That cap took 1.4 million versions from 40 to 21 s, on four cores (one run each) |
+| A worker stopped for 8 s | Probably the growth of its heap, whose new pages the JVM touches in a pause | A fixed heap that holds a minute of commits |
+| A collapsed run had no latencies for 65 s | Workers wrote them after their last reply | They write them a second after the window, and then at doubling intervals |
+
+Deduplication cuts bodies where a rolling hash says, because blocks lie at any offset of a segment. It first compares with the chunk that followed the previous one last time, so it hashes
+only the bytes around each block's unique header.
+
+The simulator has no easy saving left. At 114 MB/s it used 0.42 cores, of which hashing and copying the bodies were a ninth. The rest is spread over system calls, wake-ups and HTTP.
+
+The thresholds for saturation are assumptions.
