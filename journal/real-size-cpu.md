@@ -70,7 +70,26 @@ Blocks of 2 MB over TLS took 110 µs of the server's threads for each 64 KiB, so
 
 Only batching can amortize the wake-ups. Polling the sockets once a millisecond would save an estimated 80 µs, and [cost 2 ms](threading.md#options) of a latency that has no such margin, so it was not built.
 
-A network thread could also run a shard's loop itself while the pool sleeps, for at most 0.3 ms. By estimate that saves half a context switch and 40 µs, at no latency. A prototype passed its unit tests,
-but its one run was on an overloaded machine and shows nothing. It was not adopted, because it puts decisions in front of probes, and had no fault tests.
-
 Draining the sockets just before each segment is cut would cost commits no latency, but reads and the first call of a keyed commit share those connections.
+
+## A lightly loaded leader
+
+On 300 hosts, about a hundred leaders get 400 commits/s each. One such node took about 930 µs for each commit, of which the compilers were 180 in its first two minutes, and its three kinds of busy threads 700.
+
+Runs on a shared machine differed by a sixth. So each comparison ran two nodes at the same time on the same two vCPUs, each with its own simulator and 100 clients (`bench machine --rate 400 --shards 3`).
+Each row is one such pair, with a window of 40 to 45 s after 50 to 70 s. The two compilers saturated those vCPUs for the first minute, which makes a wake-up cheaper than on an idle core.
+
+| Change | Network, loop and store threads, µs: without, with | Whole node | Decision |
+|---|---|---|---|
+| The server's network threads run a loop themselves while the pool is idle | 1,007, 974 | 1,534, 1,526 | Not adopted |
+| The store client's threads do so too | 776, 758; again 1,009, 984 | 1,166, 1,175; again 1,653, 1,377, by the compiler | Not adopted: 2 to 3% does not pay for running decisions in front of probes, and under a caller's locks |
+| JDK 25 | 841, 848 | 999, 984 | No difference. Run either |
+| Traps enabled | 791, 757 | 956, 901 | They stay off, [for the first failover](jvm-options.md#traps) |
+| The JVM's default limits on inlining | 859, 1,027 | 1,108, 2,444 | The lower limits stay |
+| No optimizing compiler | 867, 1,656 | 1,083, 1,805 | It stays. Alone on its vCPUs, a node without it took 0.6 cores in place of 1.1 for the first 20 s, and 0.5 in place of 0.35 afterwards |
+
+The prototype of the first two rows was 15 lines in `EventLoopPool.SerialLoop.submitIfInactive`, which ran the batch on the submitting thread.
+
+**What stands in the way.** The profile of that leader is flat. The kernel has 32% of the time outside the compilers, and half of that is putting threads to sleep and waking them. Interface dispatch has 4%, the copies
+in user space 2%, and no Java method over 0.5%. The largest parts that could be replaced are the SDK's request signer (4%) and the parsing of requests (3%). Reaching 400 µs
+needs fewer leaders with larger batches, or a shorter path than gRPC and chains of futures. No local change gives it.
