@@ -51,3 +51,23 @@ A managed store would not saturate like that, but Varve's response was wrong for
 - Nodes took the slow keys for saturated links, and uploaded 9,500 objects a second, each of which waits for one key.
 - A leader with 280 commits/s answered 1,600 probes a second from its 2,400 clients.
 - The spread from 8 leaders to 130 lost 230 epochs to seals in its first minute.
+
+## A third of the load
+
+100 hosts and 24 simulators of 4 cores, with 13,333 commits/s on 4,000 databases in 85 shards, and still 2,400 clients. The builds have the fixes for all five points, in [large clusters](large-clusters.md) and [client flow control](client-flow-control.md).
+No commit failed or was uncertain. M1 and M2 were verified whole, without a violation. I collected M3 while three hosts were still verifying.
+
+| Run | Machines | Placement sees withheld CPU time | Window | p50, p99 ms | One write's p99 | Leaders on hosts that lost over 30% |
+|---|---|---|---|---|---|---|
+| M1 | First set | No | 60 s | 72, 395 | 178 | 13 of 35 |
+| M2 | Second set | Yes | 45 s | 68, 159 | 131 | 2 of 33 |
+| M3 | Second set | No | 45 s | 80, 387 | 1,175 | 6 of 39 |
+
+M1 lost no epoch to a seal, and its tail had one cause. Of the 22 leaders whose hosts got over 70% of the CPU time that they demanded, 20 had a p99 of 128 to 216 ms. Of the other 13, eight had 451 to 1,802 ms.
+The bursts are too short for the reports on which the planner acts. But the withheld share of the demand is known on spares too, and in the warm-up it predicted that of the window with a correlation of 0.53.
+
+So each node now announces one of three classes of that share (`StealMeter`). Spares join in that order, uploaders and standbys avoid the worst class, and a leader in it hands over if the next spare is in the best.
+That is a ranking within the existing relief by spares, and no new control loop. Scaling a node's capacity by the share was not tried: a starved host is slow at any load.
+
+M3 was meant as the control for M2, but one simulator stalled during it, as its reference writes show. **The gain of this change alone is therefore not established** by an alternating comparison.
+M2 and M3 show only that it moves the leaders to the better hosts. In M3, one leader's commits took up to 26 s until it was evicted.
