@@ -52,6 +52,8 @@ With the planner that sees links, `BusyDatabaseTest` missed its p99 of 400 ms, 1
 The last row is the commit "Name eight uploaders while a leader's link is saturated". It breaks the second loop, but then no uploader ever measures its link. The only measurement dies with
 the leader, and the successor saturates its own link when the hints expire. So that commit needs a successor that inherits the measurement. Until then, the second loop remains: the two failing seeds had a p99 of 4 and 5 s.
 
+With [credits](credits.md) and more uploaders for each budget, both tests of `BusyDatabaseTest` pass for 12 of 12 seeds. The two changes were not tested apart.
+
 ### Uploaders before a measurement
 
 On [real machines](full-load.md), the leader of a database with 2,000 commits/s carried 1,650 of them inline. It ran short of CPU time before its link was measured, so it named no uploader, and the cluster collapsed.
