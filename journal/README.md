@@ -108,6 +108,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Reading CSV with one parser](csv.md)
 - [The Python client and one-call appends](python-client.md)
 - [A table handle binds its column names](column-binding.md)
+- [The Trino connector](trino.md)
 - [The Spark source and sink](spark.md)
 
 ## Measuring
