@@ -42,3 +42,24 @@ An idle source asked for the latest version every 10 ms, at a cost of 0.1 node c
 
 Two more were avoided by reading Spark's interfaces. Task results can travel with Kryo, so they are bytes. The older filter interface passes `java.sql.Timestamp`, which depends on the time zone and the calendar, so the connector uses the newer one.
 
+## Speed
+
+[Performance](../docs/performance.md#spark) has the comparison. All figures here are from 4 cores of a busy machine, and from single runs of 3 to 5 repetitions. `generate_events.py` writes the wide data set.
+
+The first version already met both targets, because Spark reads the decoded Arrow vectors in place. The slowest case is the wide text. A full scan of a set like it cost 5.7 CPU seconds in Spark's process, against 9.3 for Parquet.
+By a profile, about 1.5 of those are the connector's, and the rest mostly the query's hash of each value. With a block cache of a quarter of the table, the node added 0.85 and the store 0.37, and the scan took 2.3 s instead of 2.0.
+
+| Change | Gain by itself |
+|---|---|
+| Integers and decimals of one scale convert without a `BigDecimal` | Writing 10 million rows of three narrower columns: 1.8 to 2.0 s before, and 1.05 to 1.2 s after, as without a conversion. Reads of widened columns use the same code |
+| Validating UTF-8 for a whole buffer instead of each value, which is about half of the connector's time on this data | Not made. A microbenchmark gave 0.73 ns a byte now, 0.39 to 0.46 for the buffer, and 0.28 with a state table. That is at most 2% of the scan |
+
+What stands in the way now is latency, not CPU time:
+
+| Case | Measured on the simulated S3 | Cause |
+|---|---|---|
+| An epoch of 1,000 rows | 290 to 310 ms in the sink | The begin, the staging, the rollback and the commit are serial writes |
+| 200 tasks of 1,000 rows on 4 cores | 4.8 to 5.0 s | Each task holds its core until its block is durable |
+| A stream that catches up | 16,000 appends a second, but 90 upserts | The driver plans each upsert's version in turn, and its 10 deleted rows were in 10 blocks |
+
+The tests other than `FaultTest` also passed once on Spark 4.0.1 and 4.3.0.
