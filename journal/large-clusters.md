@@ -57,6 +57,28 @@ against 31 to 43 among 60 nodes. The cluster stayed stable, but the test failed:
 
 A successor had kept sending copies and read-backs for its own log, about 29% of its CPU time, during the first 400 ms. The mean wait of a second needed that long to rise.
 
+## Processes on one machine
+
+Each is one run on 32 idle cores, with no older build beside it. Neither of the two that finished had a failed or uncertain commit.
+
+**`bench members` with 300 nodes has no result.** It had reached its last phase when a limit of 325 s ended it, and had kept 30 cores busy throughout. So the idle cost among 300 is known only from virtual time: 0.3 store requests a second.
+
+| `bench members --nodes 30` | Result |
+|---|---|
+| Idle spare, and idle leader | 0.019 and 0.14 cores; 49 threads; 65 and 89 sockets |
+| Store requests of an idle node | 4.0 a second, of which 0.7 for node records. The window of 5 s began soon after 12,000 databases were created |
+| Slowest commit while two leaders restart | 266 ms |
+| Slowest commit after a third, with all leaders, is killed | 3,086 ms, against a target of 3 s |
+
+| `bench disturbance --rate 15000 --fault-duration 7s --recovery 9s` | Slowest commit, ms | No shard left after, ms |
+|---|---|---|
+| `crash` | 584 | |
+| `network_delay` | 743 | 1,239 |
+| `narrow_link` | 1,474 | 1,342 |
+| `busy_cpus` | 2,402 | 2,148 |
+| `slow_store` | 1,072 | 1,847 |
+| `slow_keys` | 11,158 | |
+
 ## What failed
 
 - Counting the standbys' own weights when choosing them: two seeds above 1,000 ms.
@@ -69,6 +91,7 @@ A successor had kept sending copies and read-backs for its own log, about 29% of
 ## Left
 
 - A node's capacity is still an estimate. A relieved leader is refilled after its hold, and is relieved again, at doubling intervals.
+- A pack has one key. When that key stalled among 100 nodes, its leader refused commits, some of which took over 14 s.
 - Probes share the server's network threads with thousands of clients, which is the probable cause of those round trips.
 - In a large cluster, a leader that is suspected and refutes that in turn gets no relief, and is evicted only after 8 s.
 - An idle leader of a small cluster answers 140 held probes a second and sends as many. That took 0.13 cores on an overloaded machine, without the optimizing compiler.
