@@ -17,6 +17,7 @@ import io.varve.protocol.v1.NodeIdentity;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.Watch;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
 import io.varve.testkit.MessageFault;
@@ -131,6 +132,24 @@ class RoutingTest {
         cluster.processes.values().forEach(process -> process.isHangingKey = key -> false);
         cluster.runSeconds(15);
         assertThat(readBlock(5, receipt).hasBlockContent()).isTrue();
+    }
+
+    /** One of the two nodes is the standby, and the other sends its reads there. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void longWatchEndsWithoutFailureOnNodeThatCannotReachTheLeader(int index) {
+        Set<String> link = Set.of(cluster.getProcess(0).address, cluster.getProcess(index).address);
+        cluster.dropsMessage = (from, to) -> link.contains(from) && link.contains(to);
+        cluster.runSeconds(30);
+
+        Response response = cluster.callNode(
+                index,
+                Request.newBuilder()
+                        .setDatabase(database)
+                        .setWatch(Watch.newBuilder().setWaitMs(Limits.MAX_WATCH_WAIT_MILLIS))
+                        .build());
+
+        assertThat(response.hasHistoryPage()).as("%s", response).isTrue();
     }
 
     @ParameterizedTest

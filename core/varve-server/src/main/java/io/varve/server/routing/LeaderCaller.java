@@ -80,8 +80,9 @@ final class LeaderCaller {
 
     /** Asks {@code standby} for a read. It asks a leader that it reaches, and else its copy of the log. */
     CompletableFuture<Response> readFromStandby(Destination standby, Request request) {
+        long timeoutNanos = Requests.getWaitNanos(request) + STANDBY_TIMEOUT_NANOS;
         return transport
-                .send(standby.address(), markForwarded(request, standby), STANDBY_TIMEOUT_NANOS)
+                .send(standby.address(), markForwarded(request, standby), timeoutNanos)
                 .thenApply(response -> verifyResponder(standby, response));
     }
 
