@@ -43,3 +43,8 @@ Even a warm node leaves about 9 s, because the worker and the simulator are cold
 
 **The client shed its own commits.** A trace of its window showed 5 s at a tenth of the node's capacity, with sheds by the client's send queue, which was nearly empty.
 That queue predicted its delay from the last request's delay per byte. After a small request, any block seemed to need seconds. It now sheds only while its oldest request is late.
+
+## Result
+
+Three runs of 15b3203e had the command and the type of machine of the first table, but did not alternate with it. They include other changes of the release.
+No commit failed or was uncertain. The p99 of the first 10 s was 6.1, 5.4 and 4.8 s, that of the second 116, 107 and 109 ms, and the warm one 111 to 113 ms. Recovery took 8.0, 7.5 and 7.0 s.

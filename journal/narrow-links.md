@@ -145,3 +145,14 @@ These are single runs on four cores of a busy machine, with twice the load that 
 On 300 hosts, a few slow servers of the store made 195 measurements of 1 to 70 MB/s, and their median cut the budget of every leader. Three conditions were added:
 nine of ten large writes must be slow, the link must carry half of its recent peak, and an eighth of the leaders must have a measurement before it counts for the cluster.
 A store that is slow for all keys still looks like a link. So did cold spares on a machine without idle CPUs, which measured 1 to 4 MB/s on links of 20 until faster writes refuted it.
+
+## Full size again
+
+Both cases ran side by side on 32 cores, once, on 15b3203e. The rate counts the acknowledged commits that were scheduled in the window.
+
+| Case | Commits/s | p50 | p99 | Failed | Uncertain | Takeovers |
+|---|---|---|---|---|---|---|
+| Spares | 1,595 | 113 ms | 1,021 ms, against a limit of 1,000 | 0 | 0 | 10 |
+| Overload, with an inline capacity of 995/s | 1,343 | 4.6 s | | 14,366 | 0 | 0 |
+
+The overload passes, but uploads alone could carry about 2,100/s. The remaining tail with spares was not traced. Packs are not paced, and are the first suspect.
