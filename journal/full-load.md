@@ -2,6 +2,8 @@
 
 Each run answers a question that one 32-core machine cannot: there, 18,000 commits/s of 64 KiB fill the processors, and loopback has no link.
 
+Release 0.3.0 had tried the load once, on 44 machines after a ramp of 10 s. It acknowledged 24,800 commits a second, while 326,000 failed and 9,200 were uncertain.
+
 ## Questions
 
 1. **A slice.** What does one small machine carry as a host, a leader and a simulator, and what limits it? The answer sizes the full run. 24 hosts and 4 simulators get 8% of the load, so each has its full-size share.
@@ -71,3 +73,82 @@ That is a ranking within the existing relief by spares, and no new control loop.
 
 M3 was meant as the control for M2, but one simulator stalled during it, as its reference writes show. **The gain of this change alone is therefore not established** by an alternating comparison.
 M2 and M3 show only that it moves the leaders to the better hosts. In M3, one leader's commits took up to 26 s until it was evicted.
+
+## Full runs 2 and 3
+
+Commit 755c8aa5 with default options, on 300 hosts and 72 simulators of 4 cores. The simulators got the 72 machines that were fastest in a test of 9 s, because a managed store has no starved server. The hosts were the rest, including the slowest, at half the median speed.
+
+| | Run 2: calm | Run 3: a random leader is killed every 10 s, and restarts |
+|---|---|---|
+| Warm-up, window | 90 s, 300 s | 50 s, 60 s |
+| Commits in the window | 11,934,333, and 59,998 intended conflicts | 2,389,468, and 12,557 |
+| Failed, uncertain, failed reads | 0, 0, 0 | 0, 0, 0 |
+| p50, p99, p99.9, maximum, in ms | 66, **160**, 583, 6,271 | 67, **182**, 1,825, 7,455 |
+| One write from the same hosts: p50, p99 | 46, 133 | 47, 128 |
+| Verification | No violation in 12,974,930 of 14,692,923 commits | No violation in all 3,901,313 |
+| USD per million commits | 1.69 | 1.75 |
+
+Run 2 is verified only to 88%, and its verdict is therefore `failed`. I started another run on its machines while the four hosts with the most work were still verifying, which ended them.
+A partition of 30 hosts was meant for the last seconds of run 3, but those show no effect of it, so it probably began after the load. **A partition and a power loss remain untested at this size.**
+In the first 20 s of run 3, whose ramp took 25 s, the p99 was 2.9 to 4.3 s.
+
+### Where the time goes
+
+This is run 2. The load is open-loop, so the job cannot end before its window does. The limit that matters is that of one commit.
+
+| Quantity | Measured | Limit | How the limit was counted | Ratio |
+|---|---|---|---|---|
+| The window's commits are all answered, and recorded | 303.1 s | 300.05 s | The window, and one commit | 1.01 |
+| Typical commit | 65.6 ms | 48.5 ms | The median write of 64 KiB from the same hosts, and the least round trip of 2 ms | 1.35 |
+| p99 | 160 ms | 135 ms | The same with that write's p99. Copies could beat it, but cost too much at this size | 1.18 |
+| Node CPU time for a commit, on all 300 nodes | 1,687 µs | 70 µs | One receive, 2.24 sends and one CRC of the bytes, on loopback | **24** |
+| Bytes into the store | 5.6 GB/s | 2.6 GB/s | Each block once | 2.2 |
+
+| Phase | Starts at s | Half of the machines had finished | 90% | The last | Long tail, s | Why the last were last |
+|---|---|---|---|---|---|---|
+| Start | 0 | 7.2 | 7.3 | 9.2 | 1.9 | Simulators that lost 11 to 16% of their CPU time |
+| Join | 9.6 | 32.9 | 33.1 | 33.7 | 0.7 | Waiting for others: a host must know all 300 nodes and a leader of each shard |
+| Create the databases, start the workers | 32.8 | 42.7 | 44.4 | 54.3 | 10.0 | Slower machines: 91 to 96% busy, or 37% withheld |
+| Warm-up | 54.6 | 145.0 | 145.1 | 145.1 | 0.1 | By the clock |
+| Window | 144.8 | 445.0 | 445.1 | 445.1 | 0.1 | By the clock |
+| Drain | 444.8 | 447.2 | 447.4 | 447.9 | 0.5 | 37 to 52% withheld |
+| Exchange of records | 448.4 | 450.3 | 450.4 | 453.4 | 3.0 | 37 to 42% withheld |
+| Verification, on 296 hosts | 453.5 | 483.9 | 508.0 | After 547.5 | Over 39 | More work: 104,000 to 208,000 commits, against a mean of 49,000 |
+
+| Share of a machine's CPU time in the window: median (90th percentile) | 93 leaders | 207 spares | 72 simulators |
+|---|---|---|---|
+| Computing: the node or the simulator | 12% (14%) | 2% (6%) | 9% (10%) |
+| Computing: the worker and the reference writes | 4% (4%) | 4% (5%) | |
+| Outside those processes, mostly the kernel's network and the tunnel | 19% (21%) | 7% (10%) | 18% (19%) |
+| Waiting for the disk | 0% | 0% | 0% |
+| Withheld by the hypervisor | 2% (6%) | 2% (5%) | 2% (5%) |
+| Idle, which is waiting for requests and the store | 62% (66%) | 85% (88%) | 71% (72%) |
+| MB/s received; sent | 27; 68 | 0.4; 9 | 78; 1 |
+
+| Stage of one commit, ms | Typical | Mean of the slowest 1% |
+|---|---|---|
+| The generator and the client's queue | 1.1 | 15.0 |
+| Earlier attempts | 0 | 25.2 |
+| Network and RPC, both ways | 3.9 | 26.7 |
+| Admission and the shard's queue | 0.2 | 43.1 |
+| Upload by another node | 0.2 | **95.4** |
+| Decision | 0.1 | 0.7 |
+| Waiting for the segment to close | 7.3 | 8.4 |
+| The log's store write | **50.3** | **78.0** |
+| Waiting for earlier segments | 2.3 | 14.5 |
+| Release and completion | 0.2 | 5.2 |
+| Total | 65.7 | 312.1 |
+
+The machines mostly wait, and a commit waits mostly for the store. The median leader has a p99 of 118 ms, which is below one write's. The cluster's 160 ms have three causes:
+
+1. **The busiest databases take two writes in turn,** an upload and then the log. 14% of the commits were forwarded, mostly for that reason. The busiest database has a p50 of 103 ms and a p99 of 413 ms.
+2. **Handovers.** The window had 97. The three slowest leaders (p99 0.7 to 1.3 s) were on calm hosts and led for only part of it. They are probably spares that took over with cold code and 2,400 new connections.
+3. **Withheld CPU time.** Most of the next slowest (0.5 to 0.6 s) lost 5 to 14% of all their CPU time, until they handed over.
+
+### What stands in the way
+
+- **Latency** is within twice the limit. The next gains are an upload that overlaps its log write, which needs a commit that can be void, and a spare that is connected and warm before its first shard.
+- **Node CPU time is 24 times the bytes' need.** The [profile is flat](real-size-cpu.md): on leaders, 364 µs in RPC, 273 in the shards' loops and 243 in the S3 client. The 207 spares use another third of the total, for uploads, gossip and compilation.
+  A leader has only 430 commits/s, so nearly every commit pays for its own wake-ups.
+- **The bill is 1.69 USD per million commits,** against 1.00 on three large nodes. 89 leaders write 8,600 segments a second of 330 KB each (1.08 USD), uploads cost 0.27, and the streams' records 0.14.
+  Fewer, larger leaders need faster links than these machines have, and the links' assumed rate grows only every ten minutes.
