@@ -152,3 +152,10 @@ The machines mostly wait, and a commit waits mostly for the store. The median le
   A leader has only 430 commits/s, so nearly every commit pays for its own wake-ups.
 - **The bill is 1.69 USD per million commits,** against 1.00 on three large nodes. 89 leaders write 8,600 segments a second of 330 KB each (1.08 USD), uploads cost 0.27, and the streams' records 0.14.
   Fewer, larger leaders need faster links than these machines have, and the links' assumed rate grows only every ten minutes.
+
+## The cost on one machine
+
+These changes left the slice on 32 cores as it was. Three alternating runs of 60 s gave a p99 of 108 to 109 ms on 03cb2e72 and 106 to 109 ms on cca0adec, with 591 to 682 and 571 to 602 µs of node CPU time.
+
+`failover` ran three times on cca0adec alone, with windows of 30 s. Its stalls were 125 to 240 ms after SIGTERM, 492 to 1,131 after SIGKILL and 704 to 818 after SIGSTOP. An earlier set of runs, before these changes, had 103 to 193, 580 to 782 and 643 to 731.
+So each worst run is worse, and **a regression is not excluded**. Credits before a re-send add a round trip, and clients now probe later. Neither was measured alone during a failover.
