@@ -4,7 +4,7 @@
 
 A commit does about 4 gets and 6 puts, and the index may use 8 us of its 40 us of CPU. A store read takes 25 ms, so a
 commit must almost never need one. A shard must hold 100 million entries without holding them on the heap.
-docs/index-format.md has the resulting format.
+core/varve-engine/src/main/protobuf/varve/format/index-format.md has the resulting format.
 
 ## Measurements
 

@@ -10,11 +10,11 @@ At 40,000 commits/s on 12,000 databases, commit p99 is **68 ms**, 0.66 times tha
 400,000 commits/s was met in two of three runs, and those for failover in five of nine. **One run of each missed by far.**
 No run had a verification failure.
 
-**The store is [simulated](../docs/store-simulator.md)**, with the `s3` profile unless stated. Nothing here was measured on S3.
+**The store is [simulated](../dev/store-simulator.md)**, with the `s3` profile unless stated. Nothing here was measured on S3.
 Three nodes, the simulator and the workers share one 32-vCPU AMD EPYC virtual machine with 125 GiB and JDK 17.0.15.
 `fleet` is of commit f514baf, and the rest of the code of ec5a578 unless stated.
 Cells are the median (range) of three runs unless stated. **Scaled** means blocks below the real size of 64 KiB.
-[Benchmarks](../docs/benchmarks.md) has the method, [scale](#scale) has reads, old databases and imports.
+[Benchmarks](../dev/benchmarks.md) has the method, [scale](#scale) has reads, old databases and imports.
 
 ### Many databases
 
@@ -143,7 +143,7 @@ The linked experiments are of earlier commits, and were not repeated.
 ## Scale
 
 Each figure is labelled **real-size** (measured at the stated count), **scaled** (measured on a smaller load) or
-**extrapolated** (computed from measurements). [Benchmarks](../docs/benchmarks.md) describes the commands.
+**extrapolated** (computed from measurements). [Benchmarks](../dev/benchmarks.md) describes the commands.
 
 ### Size and age
 
@@ -313,7 +313,7 @@ and then opens a new connection. The SIGKILL figure precedes a [fix](failover.md
 
 ### Real machines
 
-These are single runs on virtual machines with 4 GiB a core, by the [method for several machines](../docs/benchmarks.md#several-machines).
+These are single runs on virtual machines with 4 GiB a core, by the [method for several machines](../dev/benchmarks.md#several-machines).
 Unless stated, each node, simulator (`s3` profile) and generator had its own 4-core machine. Their network is a tunnel
 with a round trip of 2 to 3 ms, which carried 130 to 350 MB/s each way for a machine. Processor speeds can differ by a factor of 2.
 The 64-node run is of commit `9c7da6c`, and the 300-host run of `bf7216c`. All precede the client's current overload handling.
@@ -347,7 +347,7 @@ generators then began to verify at once, 109 shards changed leader needlessly.
 #### Faults
 
 Real-size blocks at a scaled rate: 10 nodes, 32 shards and 10 simulators, under 4,200 commits/s. Three more workers
-[recorded a history](../docs/verification.md#checking-your-own-cluster). The faults followed each other in one run of 200 s.
+[recorded a history](../dev/verification.md#checking-your-own-cluster). The faults followed each other in one run of 200 s.
 
 | Fault | Slowest commit, s | Slowest read, s |
 |---|---|---|
@@ -369,7 +369,7 @@ for one node's loss, and the slowest read 1.6 s.
 
 ### Overload
 
-A node [sheds](../docs/placement.md#overload) what it cannot serve. Above 90% of its CPUs it also writes fewer, larger segments, without
+A node [sheds](../core/varve-server/README.md#overload) what it cannot serve. Above 90% of its CPUs it also writes fewer, larger segments, without
 simultaneous copies. [The design](overload.md) has the reasons.
 
 The results below are of release 0.1.0: medians (ranges) of three scaled runs of `bin/varve bench overload`, on 32 cores that other work kept

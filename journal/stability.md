@@ -4,7 +4,7 @@
 
 On [eight real machines](real-machines.md), one crash sent release 0.2.0 into a collapse that outlasted it. A slow node was treated as a failed one,
 and each reaction cost CPU time in proportion to the shards times the log's tail: reads replayed the log beside a late leader, handovers and timeouts
-sealed streams, and standbys followed the load. [Placement](../docs/placement.md#overload) states the invariants that replace tuning.
+sealed streams, and standbys followed the load. [Placement](../core/varve-server/README.md#overload) states the invariants that replace tuning.
 
 ## Design
 

@@ -2,7 +2,7 @@
 
 Commit latency is judged against one store write of about 40 ms, at up to 2 GB/s. Any delay that the
 simulator adds would be attributed to Varve, so it records how late each response is. All figures are
-single runs on a shared 32-core VM; docs/store-simulator.md has the table.
+single runs on a shared 32-core VM; dev/store-simulator.md has the table.
 
 ## Chosen by reasoning, without measuring an alternative
 

@@ -41,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Times one Trino on the same rows in Varve, in Parquet files in the same simulated S3, and in Parquet files on local disk. It runs only
- * by hand, as docs/benchmarks.md describes, and fails if two sources give different results.
+ * by hand, as dev/benchmarks.md describes, and fails if two sources give different results.
  */
 class ScanBenchmark {
     /** A directory of Parquet files in place of the generated orders. They need the same column names. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The head of a block's stored form in which each section of the content is compressed and checksummed separately, so that a
- * reader can fetch only some. The head is a directory and the first section. docs/table-format.md gives the layout.
+ * reader can fetch only some. The head is a directory and the first section.
+ * varve/format/table-format.md gives the layout.
  */
 public final class SectionedFrame {
     /** Bounds the arrays that decoding needs. */

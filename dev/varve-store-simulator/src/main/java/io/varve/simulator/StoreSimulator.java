@@ -27,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
-/** An embeddable S3-protocol server with latency profiles, faults and request counters. See docs/store-simulator.md. */
+/** An embeddable S3-protocol server with latency profiles, faults and request counters. See dev/store-simulator.md. */
 public final class StoreSimulator implements AutoCloseable {
     private static final int THREAD_COUNT =
             Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));

@@ -1,5 +1,6 @@
 /**
- * The parts with which a node shares its memory, CPU time and store bandwidth between databases (docs/placement.md).
+ * The parts with which a node shares its memory, CPU time and store bandwidth between databases.
+ * See core/varve-server/README.md.
  *
  * <h2>Memory</h2>
  *

@@ -1,5 +1,5 @@
 /**
- * The gRPC server, which bounds what a client can make the node hold. docs/placement.md lists the limits.
+ * The gRPC server, which bounds what a client can make the node hold. core/varve-server/README.md lists the limits.
  *
  * <p>A call is authenticated before its first message is read. A network thread parses a request of up to 8 MiB and 4,096 fields itself.
  * A larger one is authorized from its database and operation, reserved in the memory pool, and only then parsed on a background thread. If

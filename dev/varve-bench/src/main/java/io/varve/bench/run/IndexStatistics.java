@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /** Describes the indexes that the roots in a store name. */
 public final class IndexStatistics {
-    /** The code in docs/storage-format.md. */
+    /** The code in varve/format/storage-format.md. */
     private static final int IDEMPOTENCY_KEYS_FAMILY = 9;
 
     private IndexStatistics() {}

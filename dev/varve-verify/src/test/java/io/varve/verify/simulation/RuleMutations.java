@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Shows that the checks can fail: it breaks each rule in turn, and prints the first check that notices. Its name keeps it
- * out of the default test run. docs/simulation.md describes its properties.
+ * out of the default test run. dev/simulation.md describes its properties.
  */
 final class RuleMutations {
     private static final int SEED_COUNT = Integer.getInteger("varve.seedCount", 0);
