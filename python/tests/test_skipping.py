@@ -79,6 +79,22 @@ def page_row_counts(monkeypatch: pytest.MonkeyPatch) -> list[int]:
 
 
 @pytest.mark.parametrize(
+    ("condition", "row_count"),
+    [
+        ("try_cast(id AS TINYINT) <> 100", 127),
+        ("TRY_CAST /* ( */ (id AS SMALLINT) > 5 AND Try_Cast(try_cast((id) AS INTEGER) AS TINYINT) > 5", 122),
+        ("(try_cast(id AS TINYINT) > 5) IS NULL AND ')' <> 'try_cast('", 7872),
+        ("try_cast(id AS TINYINT) IN (5, 300, 7000)", 1),
+        ("NOT try_cast(id AS TINYINT) < 100", 28),
+        ("try(id::TINYINT <> 100)", 127),
+        ("try_cast(id + (SELECT 0) AS TINYINT) <> 100", 127),
+    ],
+)
+def test_failed_cast_is_null(orders: varve.Database, condition: str, row_count: int) -> None:
+    assert orders.sql(f"SELECT count(*) FROM orders WHERE {condition}").to_arrow()[0][0].as_py() == row_count
+
+
+@pytest.mark.parametrize(
     ("query", "parameters", "row_count", "max_block_count"),
     [
         ("FROM orders WHERE ts::DATE = DATE '2026-11-03'", [], 1000, 2),
@@ -94,6 +110,7 @@ def page_row_counts(monkeypatch: pytest.MonkeyPatch) -> list[int]:
         ("WITH c AS (FROM orders WHERE ts < '2026-11-01 12:00') SELECT count(*), sum(amount) FROM c", [], 1, 1),
         ("SELECT text, sum(amount) FROM orders JOIN range(9) r(id) USING (id) WHERE id < 5 GROUP BY 1", [], 2, 1),
         ("FROM orders WHERE token = ?", [uuid.UUID(int=2**127)], 1000, 2),
+        ("FROM orders WHERE try_cast(id AS TINYINT) <> 100 AND ts < DATE '2026-11-01' + 1", [], 127, 2),
         ("SELECT max(ts) FROM orders", [], 1, 1),
         ("FROM orders ORDER BY ts DESC LIMIT 20", [], 20, 1),
         ("FROM orders WHERE unsigned > 1 AND text <> 'a' ORDER BY ts DESC LIMIT 20", [], 20, 2),

@@ -1,6 +1,7 @@
 """Starts DuckDB, and has it plan a query so that a node can tell which rows the query needs."""
 
 import contextlib
+import itertools
 import json
 import re
 import tempfile
@@ -29,6 +30,10 @@ _PLAN_DISABLED_OPTIMIZERS = (
 _DISABLED_OPTIMIZERS = "join_filter_pushdown"
 # DuckDB reads no decimal of 256 bits, and cuts off the nanoseconds of a time with a zone. A cast fails instead.
 _INPUT_TYPES = {pa.decimal256(39, 0): pa.decimal128(38, 0), pa.timestamp("ns", "UTC"): pa.timestamp("us", "UTC")}
+# DuckDB 1.5 rewrites `TRY_CAST(i AS TINYINT) <> 100` to `i <> 100`, which is true where the cast gives null
+# (journal/bugs/bug-try-cast-selected-extra-rows.md).
+_TRY_CAST_OPTIMIZER = "expression_rewriter"
+_TRY_CAST = re.compile(rb"try_cast\b(?!\$)", re.IGNORECASE)
 _PARAMETER = re.compile(rb"\?\d*|\$\w+")
 
 
@@ -100,6 +105,12 @@ def parse_query(connection: duckdb.DuckDBPyConnection, query: str) -> list[dict[
     return nodes
 
 
+def disable_try_cast_rewrite(connection: duckdb.DuckDBPyConnection, nodes: list[dict[str, Any]]) -> None:
+    """Keeps each cast of the query with `nodes`, if a failed one can give null. Call it after `plan_scans`."""
+    if any(node.get("try_cast") or node.get("type") == "OPERATOR_TRY" for node in nodes):
+        connection.execute(f"SET disabled_optimizers = '{_DISABLED_OPTIMIZERS},{_TRY_CAST_OPTIMIZER}'")
+
+
 def plan_scans(
     connection: duckdb.DuckDBPyConnection,
     query: str,
@@ -122,10 +133,27 @@ def plan_scans(
     if parameters:
         query, variables = _bind_variables(connection, query, parameters)
         cleanup.extend(f"RESET VARIABLE {variable}" for variable in variables)
+    query = _wrap_try_casts(query)
     [(plan,)] = connection.execute("SELECT json_serialize_plan(?, optimize := true)", [query]).fetchall()
     connection.execute(";".join(cleanup))
     for reader in readers.values():
         complete_coroutine(reader.apply_plan(plan, stub_names))
+
+
+def _wrap_try_casts(query: str) -> str:
+    """Puts each TRY_CAST into a TRY, which hides it from the rewrite. A plan needs the rewriter to fold constants."""
+    text = query.encode()
+    starts = [start for start, _ in duckdb.tokenize(query)]
+    insertions = []
+    cast_starts: list[int | None] = []
+    for previous, start in itertools.pairwise([len(text), *starts]):
+        if text.startswith(b"(", start):
+            cast_starts.append(previous if _TRY_CAST.match(text, previous) else None)
+        elif text.startswith(b")", start) and (cast_start := cast_starts.pop()) is not None:
+            insertions += [(cast_start, b"TRY("), (start, b")")]
+    for position, inserted in sorted(insertions, reverse=True):
+        text = text[:position] + inserted + text[position:]
+    return text.decode()
 
 
 def _bind_variables(

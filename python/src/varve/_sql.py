@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.dataset
 from duckdb.sqltypes import DuckDBPyType
 
-from varve._duckdb import DuckDb, get_input_type, parse_query, plan_scans, quote_name
+from varve._duckdb import DuckDb, disable_try_cast_rewrite, get_input_type, parse_query, plan_scans, quote_name
 from varve._iterators import ResultIterator
 from varve._packed import add_codes, get_compact_type, is_text_type
 from varve._parameters import check_parameter, convert_parameter
@@ -120,6 +120,7 @@ class Query:
             _create_view(connection, name, _TableDataset(reader, errors))
         if readers:
             plan_scans(connection, self._text, self._parameters, readers)
+        disable_try_cast_rewrite(connection, nodes)
         try:
             return self._fetch_exact_result(connection)
         except (duckdb.Error, OSError):
