@@ -24,7 +24,9 @@ An idempotency key cannot compare blocks, because a second run cuts other partit
 ## Streams
 
 The sink's offset counts epochs, and is named after the query's id. A name that the user chooses would skip the first epochs of a new checkpoint without an error. The usual check, "skip an epoch at or below the stored one", also hides a checkpoint that was
-rolled back and a database that was restored, so only the last epoch may be repeated, and anything else fails. Without the last file of `offsets/`, as in a copy that is one epoch old, Spark gives that epoch other input. A second offset holds the epoch's row count to detect this. Other input with the same row count remains undetected, and is skipped.
+rolled back and a database that was restored, so only the last epoch may be repeated, and anything else fails. Without the last file of `offsets/`, as in a copy that is one epoch old, Spark gives that epoch other input. A second offset holds the sum of the hashes of the epoch's rows to detect this.
+It first held the row count, which let other input of the same size be skipped. The price is that a query which is not deterministic, as with `uuid()`, now fails when it repeats an epoch. The sink cannot tell the two cases apart,
+and only one of them is safe to skip. Such a query has another sum in each attempt, so the user confirms the skip by setting the offset to zero.
 
 Spark asks for a source's schema before it says whether the read is a stream. So `_change` needs an option, and a stream without it fails at the first delete, instead of returning deletes as rows.
 

@@ -10,7 +10,7 @@ import java.util.List;
  * The durable rows of one task of a {@link DistributedAppend}.
  *
  * @param batches describe the blocks, without their data
- * @param rowHash the sum of the rows' hashes, or zero without an idempotency key
+ * @param rowHash the sum of the rows' hashes, or zero unless an idempotency key or {@link DistributedAppend#getPlan(boolean)} asks for it
  */
 public record AppendPart(List<Batch> batches, long rowCount, long rowHash) {
     /** Parses a result of {@link #toBytes} from a process of the same release. */

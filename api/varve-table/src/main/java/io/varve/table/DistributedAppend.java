@@ -67,12 +67,17 @@ public final class DistributedAppend implements AutoCloseable {
     }
 
     public AppendPlan getPlan() {
+        return getPlan(/* hashesRows= */ false);
+    }
+
+    /** With {@code hashesRows}, each part has its {@link AppendPart#rowHash} even without an idempotency key. */
+    public AppendPlan getPlan(boolean hashesRows) {
         return new AppendPlan(
                 job.getDatabase().getName(),
                 edit.getName(),
                 transaction.getWriterHandle(),
                 AppendPlan.describeColumns(sourceSchema, storedColumns),
-                job.isRepeatable());
+                hashesRows || job.isRepeatable());
     }
 
     /**

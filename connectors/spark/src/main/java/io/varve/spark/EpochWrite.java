@@ -19,24 +19,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * One epoch of a stream. Its commit also advances an offset from the epoch's number to the next, so only one attempt of an epoch applies,
  * whichever drivers run it. The offset is named after the query's id, which Spark creates with a checkpoint and keeps there. A second
- * offset holds the last epoch's row count, which a repeated epoch must match.
+ * offset holds the digest of the last epoch's rows, which a repeated epoch must match.
  */
 final class EpochWrite implements StreamingWrite {
     private final VarveWrite write;
     private final String offsetName;
-    private final String rowCountOffsetName;
+    private final String digestOffsetName;
     private @Nullable OpenWrite open;
 
     EpochWrite(VarveWrite write) {
         this.write = write;
         offsetName = "spark/" + write.info().queryId();
-        rowCountOffsetName = "spark-rows/" + write.info().queryId();
+        digestOffsetName = "spark-rows/" + write.info().queryId();
     }
 
     @Override
     public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
         open = new OpenWrite(write);
-        return open.createWriterFactory();
+        return open.createWriterFactory(/* hashesRows= */ true);
     }
 
     @Override
@@ -49,20 +49,18 @@ final class EpochWrite implements StreamingWrite {
     public void commit(long epochId, WriterCommitMessage[] results) {
         try (OpenWrite committed = requireNonNull(open)) {
             Database database = committed.getDatabase();
-            long rowCount = Arrays.stream(results)
-                    .mapToLong(result -> ((TaskWriter.Result) result).getPart().rowCount())
-                    .sum();
-            OffsetChange rowCountChange = OffsetChange.newBuilder()
-                    .setName(rowCountOffsetName)
-                    .setExpectedValue(database.getSnapshot().getOffset(rowCountOffsetName))
-                    .setValue(rowCount)
+            long digest = computeDigest(results);
+            OffsetChange digestChange = OffsetChange.newBuilder()
+                    .setName(digestOffsetName)
+                    .setExpectedValue(database.getSnapshot().getOffset(digestOffsetName))
+                    .setValue(digest)
                     .setReset(true)
                     .build();
-            WriteOptions options = new WriteOptions("", null, null, List.of(rowCountChange));
+            WriteOptions options = new WriteOptions("", null, null, List.of(digestChange));
             try {
                 committed.commitResults(results, options.withOffset(offsetName, epochId, epochId + 1));
             } catch (OffsetConflictException e) {
-                checkRepeatedEpoch(database, epochId, rowCount);
+                checkRepeatedEpoch(database, epochId, digest);
             }
         }
     }
@@ -74,11 +72,19 @@ final class EpochWrite implements StreamingWrite {
         }
     }
 
+    /** Returns a positive number that depends on neither the order of the rows nor their partitions. */
+    private static long computeDigest(WriterCommitMessage[] results) {
+        long rowHash = Arrays.stream(results)
+                .mapToLong(result -> ((TaskWriter.Result) result).getPart().rowHash())
+                .sum();
+        return Math.max(1, rowHash >>> 1);
+    }
+
     /**
      * Spark repeats only the last epoch. With any other offset, to continue would lose or repeat records. It plans other input for that
-     * epoch if the checkpoint lacks the epoch's file in {@code offsets/}, which a different {@code rowCount} reveals.
+     * epoch if the checkpoint lacks the epoch's file in {@code offsets/}, which a different {@code digest} reveals.
      */
-    private void checkRepeatedEpoch(Database database, long epochId, long rowCount) {
+    private void checkRepeatedEpoch(Database database, long epochId, long digest) {
         Snapshot snapshot = database.getSnapshot();
         long epochCount = snapshot.getOffset(offsetName);
         if (epochCount > epochId + 1) {
@@ -92,19 +98,15 @@ final class EpochWrite implements StreamingWrite {
                                     + " query had another sink. To continue without the missing epochs, run 'varve offset set %2$s %4$s %1$d'")
                             .formatted(epochId, database.getName(), epochCount, offsetName));
         }
-        long storedRowCount = snapshot.getOffset(rowCountOffsetName);
-        if (storedRowCount != rowCount) {
+        // A query that is not deterministic has another digest in each attempt, so the user skips its epoch with a
+        // zero.
+        long storedDigest = snapshot.getOffset(digestOffsetName);
+        if (storedDigest != 0 && storedDigest != digest) {
             throw new TableException(
-                    ("Epoch %1$d was not stored, because it has %3$d rows and database '%2$s' already has it with %4$d. The checkpoint is an"
+                    ("Epoch %1$d was not stored, because database '%2$s' already has it with other rows. The checkpoint is an"
                                     + " outdated copy, or the query is not deterministic. To store the rows as well, run"
-                                    + " 'varve offset set %2$s %5$s %1$d'. To skip them, run 'varve offset set %2$s %6$s %3$d'")
-                            .formatted(
-                                    epochId,
-                                    database.getName(),
-                                    rowCount,
-                                    storedRowCount,
-                                    offsetName,
-                                    rowCountOffsetName));
+                                    + " 'varve offset set %2$s %3$s %1$d'. To skip them, run 'varve offset set %2$s %4$s 0'")
+                            .formatted(epochId, database.getName(), offsetName, digestOffsetName));
         }
     }
 

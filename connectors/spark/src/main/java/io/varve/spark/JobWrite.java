@@ -27,7 +27,7 @@ final class JobWrite implements BatchWrite {
     @Override
     public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
         open = new OpenWrite(write);
-        return open.createWriterFactory();
+        return open.createWriterFactory(/* hashesRows= */ false);
     }
 
     /** Any number of attempts of a task may finish, because the commit names one. */

@@ -32,8 +32,8 @@ final class OpenWrite implements AutoCloseable {
         return lease.getDatabase(write.options());
     }
 
-    TaskWriter.Factory createWriterFactory() {
-        return new TaskWriter.Factory(write.options().connection(), write.info().schema(), append.getPlan());
+    TaskWriter.Factory createWriterFactory(boolean hashesRows) {
+        return new TaskWriter.Factory(write.options().connection(), write.info().schema(), append.getPlan(hashesRows));
     }
 
     /** Spark passes one of {@code results} for each partition: that of its first successful attempt. */

@@ -107,21 +107,50 @@ class StreamTest extends SparkTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"spark/, 2, 1, '1,2,2,3'", "spark-rows/, 1, 2, '1,2'"})
-    void repeatedEpochWithOtherInputIsRefusedUntilAnOffsetIsSet(
-            String prefix, long expectedValue, long value, String expectedIds) throws IOException {
+    @CsvSource({"spark/, 1, '1,2,2,3'", "spark-rows/, 0, '1,2'"})
+    void repeatedEpochWithOtherInputIsRefusedUntilAnOffsetIsSet(String prefix, long value, String expectedIds)
+            throws IOException {
         copyRows("checkpoint");
         appendId(2);
         copyRows("checkpoint");
         forgetEpoch("commits/1");
         forgetEpoch("offsets/1");
         appendId(3);
-        String name =
-                varve.database.getSnapshot().listOffsets(prefix).toList().get(0).name();
-        assertRefused(() -> copyRows("checkpoint"), "it has 2 rows", "already has it with 1", name + " " + value + "'");
-        varve.database.newCommit().resetOffset(name, expectedValue, value).commit();
+        OffsetInfo offset =
+                varve.database.getSnapshot().listOffsets(prefix).toList().get(0);
+        assertRefused(
+                () -> copyRows("checkpoint"), "already has it with other rows", offset.name() + " " + value + "'");
+        varve.database
+                .newCommit()
+                .resetOffset(offset.name(), offset.value(), value)
+                .commit();
         copyRows("checkpoint");
         assertCopiedIds(expectedIds);
+    }
+
+    @Test
+    void repeatedEpochWithOtherRowsOfTheSameCountIsRefused() throws IOException {
+        copyRows("checkpoint");
+        appendId(2);
+        copyRows("checkpoint");
+        forgetEpoch("commits/1");
+        forgetEpoch("offsets/1");
+        appendId(3);
+        // The filter stands for a source that no longer has the input of the committed epoch.
+        assertRefused(
+                () -> spark.runStream(ALL_ROWS + " WHERE id <> 2", "append", getSinkOptions("checkpoint")),
+                "already has it with other rows");
+        assertCopiedIds("1,2");
+    }
+
+    @Test
+    void repeatedEpochMayHaveOtherPartitions() throws IOException {
+        copyRows("checkpoint");
+        varve.appendRows("t", "SELECT range::INTEGER AS id, 'old' AS state FROM range(2, 8)");
+        copyRows("checkpoint");
+        forgetEpoch("commits/1");
+        spark.runStream("SELECT /*+ REPARTITION(3, id) */ * FROM source", "append", getSinkOptions("checkpoint"));
+        assertCopiedIds("1,2,3,4,5,6,7");
     }
 
     @Test
