@@ -25,6 +25,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Removals name what their caller saw](conditional-removals.md)
 - [A superseded run has its own outcome](superseded.md)
 - [Upgrades stop all nodes](upgrades.md)
+- [The changelogs of releases 0.1.0 to 0.4.0](changelog-0.1.0-to-0.4.0.md)
 
 ## The log and the store
 

@@ -3,7 +3,7 @@
 ## Problem
 
 No operation should cost more on an old database, and no node should grow with time. Reading each path for its growth,
-and then `bench aged`, `read`, `index` and `soak`, found the cases below. docs/scale.md has the final figures.
+and then `bench aged`, `read`, `index` and `soak`, found the cases below. core/varve-engine/README.md has the final figures.
 All timings come from a shared machine. The "before" figures are single runs at a load average near 170, the others near
 50, so only their order of magnitude can be compared.
 

@@ -15,7 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Keeps the dependencies between packages as docs/architecture.md describes them. */
+/** Keeps the dependencies between packages as dev/architecture.md describes them. */
 @Tag("slow")
 class ArchitectureTest {
     /** For each product package under {@code io.varve}, the others that it may use. None may use a development tool. */

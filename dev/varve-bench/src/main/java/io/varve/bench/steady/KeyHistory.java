@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
  * commits millions and then restarts the nodes with a small index cache.
  */
 final class KeyHistory {
-    /** The share of the index cache that a node reserves for filters (docs/scale.md). */
+    /** The share of the index cache that a node reserves for filters (core/varve-engine/README.md). */
     private static final double FILTER_CACHE_SHARE = 0.6;
 
     private static final double FILTER_BYTES_PER_KEY = 2.5;

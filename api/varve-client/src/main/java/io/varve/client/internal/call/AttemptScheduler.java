@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when and where one request is sent next, and holds what it waits for: a permit of a window, a claim on the retry
- * budget, or a change of its route (docs/java-client.md). Its {@link RetryLoop} guards it.
+ * budget, or a change of its route (api/varve-client/README.md). Its {@link RetryLoop} guards it.
  */
 final class AttemptScheduler {
     /** A node that answers probes is waiting for the store, where a re-send would only add load. */

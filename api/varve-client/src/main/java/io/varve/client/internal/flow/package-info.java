@@ -1,2 +1,2 @@
-/** The timers, windows and budgets that decide when a client sends (docs/java-client.md). Not public API. */
+/** The timers, windows and budgets that decide when a client sends (api/varve-client/README.md). Not public API. */
 package io.varve.client.internal.flow;
