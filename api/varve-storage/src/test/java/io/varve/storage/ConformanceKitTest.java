@@ -2,6 +2,7 @@ package io.varve.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.varve.storage.conformance.ConformanceCheck;
 import io.varve.storage.conformance.ConformanceKit;
@@ -86,6 +87,8 @@ class ConformanceKitTest {
         ObjectStore store = new BrokenStores.IgnoresRange();
         store.putIfAbsent("existing", ByteBuffer.allocate(1)).join();
         assertThat(ConformanceKit.runChecks(store)).containsOnlyKeys("get clips ranges");
-        assertThat(store.list("", null).join().entries()).containsExactly(new ListPage.Entry("existing", 1));
+        assertThat(store.list("", null).join().entries())
+                .extracting(ListPage.Entry::key, ListPage.Entry::size)
+                .containsExactly(tuple("existing", 1L));
     }
 }

@@ -73,6 +73,11 @@ class BackupCommandTest {
                             List.of("backup", "create"), "--to", backup.toUri(), "--store", store.toUri(), "acme")
                     .assertExitCode(0);
         }
+        assertThat(CommandResult.runCommand(List.of("backup", "verify"), "--from", backup.toUri())
+                        .assertExitCode(0)
+                        .stdout()
+                        .toStringUtf8())
+                .contains("verified bytes");
         try (Stream<Path> files = Files.walk(backup)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 if (Files.readString(file, ISO_8859_1).contains("unreadable")) {
@@ -80,6 +85,10 @@ class BackupCommandTest {
                 }
             }
         }
+        assertThat(CommandResult.runCommand(List.of("backup", "verify"), "--from", backup.toUri())
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("pages/");
 
         try (SecuredCluster cluster = new SecuredCluster(directory)) {
             List<String> connection = List.of(

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -162,7 +163,8 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore, To
                         blob.getMetadata() == null || !blob.getMetadata().containsKey("hdi_isfolder"))
                 .map(blob -> new ListPage.Entry(
                         blob.getName().substring(storePrefix.length()),
-                        blob.getProperties().getContentLength()))
+                        blob.getProperties().getContentLength(),
+                        Objects.requireNonNullElse(blob.getProperties().getETag(), "")))
                 .filter(entry -> StoreKeys.isValidKey(entry.key()))
                 .toList();
         String marker = page.getContinuationToken();

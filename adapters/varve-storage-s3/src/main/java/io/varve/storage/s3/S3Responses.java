@@ -137,7 +137,10 @@ final class S3Responses {
             String key = getText(object, "Key").substring(storePrefix.length());
             // Other keys, such as a console's directory markers, are not objects of this store.
             if (StoreKeys.isValidKey(key)) {
-                entries.add(new ListPage.Entry(key, Long.parseLong(getText(object, "Size"))));
+                String token = object.getOptionalElementByName("ETag")
+                        .map(XmlElement::textContent)
+                        .orElse("");
+                entries.add(new ListPage.Entry(key, Long.parseLong(getText(object, "Size")), token));
             }
         }
         return new ListPage(

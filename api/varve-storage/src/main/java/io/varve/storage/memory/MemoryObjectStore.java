@@ -67,7 +67,9 @@ public final class MemoryObjectStore implements ObjectStore {
                         .takeWhile(entry -> entry.getKey().startsWith(prefix))
                         .limit(PAGE_SIZE)
                         .map(entry -> new ListPage.Entry(
-                                entry.getKey(), entry.getValue().objectSize()))
+                                entry.getKey(),
+                                entry.getValue().objectSize(),
+                                entry.getValue().token()))
                         .toList();
         return CompletableFuture.completedFuture(new ListPage(
                 entries,

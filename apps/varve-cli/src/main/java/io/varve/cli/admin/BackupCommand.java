@@ -11,6 +11,7 @@ import io.varve.cli.output.Fields;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.engine.backup.Backup;
+import io.varve.engine.backup.BackupCheck;
 import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.backup.ClusterRestore;
@@ -38,7 +39,11 @@ import picocli.CommandLine.Parameters;
         name = "backup",
         description = "Copies data to another store, and restores it.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {BackupCommand.CreateCommand.class, BackupCommand.RestoreCommand.class})
+        subcommands = {
+            BackupCommand.CreateCommand.class,
+            BackupCommand.VerifyCommand.class,
+            BackupCommand.RestoreCommand.class
+        })
 public final class BackupCommand {
     private static final int EVENT_LOOP_COUNT = 4;
 
@@ -61,11 +66,15 @@ public final class BackupCommand {
                 throw new IllegalStateException(
                         label + " did not complete: " + Futures.unwrapCause(e).getMessage(), e);
             }
-            printResult(new Fields()
+            printResult(describeReport(report));
+        }
+
+        Fields describeReport(BackupReport report) {
+            return new Fields()
                     .add("backup_time", report.backupTime())
                     .add("copied_object_count", report.copiedObjectCount())
                     .add("copied_bytes", report.copiedBytes())
-                    .add("reused_object_count", report.reusedObjectCount()));
+                    .add("reused_object_count", report.reusedObjectCount());
         }
     }
 
@@ -112,6 +121,31 @@ public final class BackupCommand {
                                 environment,
                                 progress));
             }
+        }
+    }
+
+    @Command(
+            name = "verify",
+            description = "Reads every object of a backup, and fails with the key of a missing or damaged one.")
+    static final class VerifyCommand extends TransferCommand {
+        @Option(names = "--from", required = true, paramLabel = "URI", description = "The store that holds the backup.")
+        private @Nullable URI backupUri;
+
+        @Override
+        protected void runCommand() throws IOException {
+            try (ObjectStore backup = StoreOptions.openStore(requireNonNull(backupUri))) {
+                runTransfer(
+                        "Verification",
+                        (environment, progress) -> BackupCheck.verifyBackup(backup, environment, progress));
+            }
+        }
+
+        @Override
+        Fields describeReport(BackupReport report) {
+            return new Fields()
+                    .add("backup_time", report.backupTime())
+                    .add("verified_object_count", report.copiedObjectCount())
+                    .add("verified_bytes", report.copiedBytes());
         }
     }
 

@@ -108,7 +108,7 @@ public final class Backup {
                     next.setStartTimeMs(correctStartMillis(next.getStartTimeMs(), source, transfer.destination()));
                     CompletableFuture<BackupHead> run = database.isEmpty()
                             ? new ClusterBackup(streams, head, description.getShardCount()).runBackup(transfer, next)
-                            : new DatabaseBackup(transfer, head).runBackup(streams, next);
+                            : DatabaseBackup.runBackup(transfer, head, streams, next);
                     return run.exceptionallyCompose(error -> sweepAndFail(transfer, head, error));
                 })
                 .thenCompose(published ->

@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.log.ShardLayout;
+import io.varve.storage.ListPage;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -30,12 +32,13 @@ final class BackupSweep {
 
     private BackupSweep() {}
 
-    /** Returns the keys that backups have written for {@code shard}. */
-    static CompletableFuture<Set<String>> listShardKeys(Transfer transfer, int shard) {
-        return transfer.listDestination(ShardLayout.getShardPrefix(shard)).thenApply(keys -> {
+    /** Returns the objects that backups have written for {@code shard}, by key. */
+    static CompletableFuture<Map<String, ListPage.Entry>> listShardObjects(Transfer transfer, int shard) {
+        return transfer.listDestination(ShardLayout.getShardPrefix(shard)).thenApply(objects -> {
+            Set<String> keys = objects.keySet();
             BackupHead.checkNoCluster(keys.contains(ShardLayout.getRootKey(shard)), ShardLayout.getRootKey(shard));
             keys.removeIf(key -> !SHARD_KEY.matcher(key).matches());
-            return keys;
+            return objects;
         });
     }
 
@@ -57,7 +60,8 @@ final class BackupSweep {
 
     private static CompletableFuture<Void> sweepShard(Transfer transfer, BackupHead head, int shard) {
         long run = head.footer().getPublishedRun();
-        return listShardKeys(transfer, shard)
+        return listShardObjects(transfer, shard)
+                .thenApply(Map::keySet)
                 .thenCompose(keys -> head.checkNotSuperseded(transfer)
                         .thenCompose(
                                 ignored -> ShardImage.readBackup(transfer.destination(), transfer.cache(), shard, run))
@@ -70,7 +74,7 @@ final class BackupSweep {
 
     /** A page's key names its run, and a later run reuses only published pages and those of later runs. */
     private static CompletableFuture<Void> sweepPages(Transfer transfer, BackupFooter backup) {
-        return DatabaseBackup.listPageKeys(transfer).thenCompose(keys -> {
+        return DatabaseBackup.listPages(transfer).thenApply(Map::keySet).thenCompose(keys -> {
             backup.getPageKeysList().forEach(keys::remove);
             keys.removeIf(key -> DatabaseBackup.parseRun(key) > backup.getPublishedRun());
             return transfer.deleteObjects(List.copyOf(keys));

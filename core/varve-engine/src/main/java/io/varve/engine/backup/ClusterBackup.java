@@ -18,10 +18,8 @@ import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.Streams;
 import io.varve.engine.transaction.OpenTransactions;
 import io.varve.protocol.runtime.Futures;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -63,23 +61,31 @@ final class ClusterBackup {
     }
 
     private CompletableFuture<Void> backUpShard(Transfer transfer, int shard, boolean mayDefer) {
-        Set<String> verifiedKeys = new HashSet<>();
-        return BackupSweep.listShardKeys(transfer, shard)
-                .thenCompose(storedKeys -> SnapshotRetry.runAttempts(
-                        transfer.source(),
-                        () -> ShardImage.readLatest(transfer, streams, shard)
-                                // BackupSweep relies on this check.
-                                .thenCompose(image -> head.checkNotSuperseded(transfer)
-                                        .thenCompose(
-                                                ignored -> PreviousBackup.checkShard(transfer, head.footer(), image))
-                                        .thenCompose(ignored -> copyState(transfer, image, storedKeys, verifiedKeys)))
-                                .thenCompose(state -> {
-                                    if (mayDefer && state.image.getOpenPackSectionCount() > maxSectionCount) {
-                                        deferredStates.put(shard, state);
-                                        return completedFuture(null);
-                                    }
-                                    return writeSnapshot(state, state.image::readObject);
-                                })));
+        return PreviousBackup.readShard(transfer, head.footer(), shard)
+                .thenCompose(previous -> BackupSweep.listShardObjects(transfer, shard)
+                        .thenCompose(stored -> {
+                            Inventory inventory = new Inventory(
+                                    transfer,
+                                    stored,
+                                    previous.map(image -> image.snapshot.getObjectFingerprintsList())
+                                            .orElse(List.of()));
+                            return SnapshotRetry.runAttempts(
+                                    transfer.source(),
+                                    () -> ShardImage.readLatest(transfer, streams, shard)
+                                            // BackupSweep relies on this check.
+                                            .thenCompose(image -> head.checkNotSuperseded(transfer)
+                                                    .thenCompose(ignored -> PreviousBackup.checkShard(previous, image))
+                                                    .thenCompose(ignored -> copyState(transfer, image, inventory)))
+                                            .thenCompose(state -> finishOrDefer(state, mayDefer)));
+                        }));
+    }
+
+    private CompletableFuture<Void> finishOrDefer(CopiedState state, boolean mayDefer) {
+        if (mayDefer && state.image.getOpenPackSectionCount() > maxSectionCount) {
+            deferredStates.put(state.image.shard, state);
+            return completedFuture(null);
+        }
+        return writeSnapshot(state, state.image::readObject);
     }
 
     /** Starts again if the leader has meanwhile reclaimed an open pack. */
@@ -108,10 +114,9 @@ final class ClusterBackup {
                                         task -> store.getEventLoop().schedule(PACK_POLL_NANOS, task)));
     }
 
-    private CompletableFuture<CopiedState> copyState(
-            Transfer transfer, ShardImage image, Set<String> storedKeys, Set<String> verifiedKeys) {
+    private CompletableFuture<CopiedState> copyState(Transfer transfer, ShardImage image, Inventory inventory) {
         long timeNanos = image.store.getEnvironment().nanoTime();
-        ShardCopier copier = new ShardCopier(transfer, image, storedKeys, verifiedKeys);
+        ShardCopier copier = new ShardCopier(transfer, image, inventory);
         // No merge deletes the copies of the index files.
         Index index = new ShardImage(transfer.destination(), transfer.cache(), image.shard, image.snapshot).index;
         ShardSnapshot.Builder snapshot = image.snapshot.toBuilder();
@@ -126,7 +131,9 @@ final class ClusterBackup {
                 .thenCompose(ignored -> index.read(view -> new CopiedState(
                         transfer,
                         image,
-                        snapshot.build(),
+                        snapshot.clearObjectFingerprints()
+                                .addAllObjectFingerprints(inventory.listFingerprints())
+                                .build(),
                         snapshot.getOpenPacksMap().keySet().stream()
                                 .map(name -> getPack(view, name))
                                 .toList(),
@@ -134,7 +141,7 @@ final class ClusterBackup {
         return SnapshotRetry.recoverMissing(state, missing -> {
             // An object that has been copied is read only from the destination.
             checkState(
-                    !verifiedKeys.contains(missing.getKey()),
+                    !inventory.isVerified(missing.getKey()),
                     "The destination has lost the object '%s' during the run; run the command again",
                     missing.getKey());
             throw missing;
@@ -160,6 +167,7 @@ final class ClusterBackup {
                             ShardImage.getSnapshotKey(
                                     state.image.shard, head.footer().getStartedRun()),
                             ObjectContent.fromMessage(snapshot.build()));
-                });
+                })
+                .thenAccept(token -> {});
     }
 }

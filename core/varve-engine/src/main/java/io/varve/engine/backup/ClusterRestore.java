@@ -27,7 +27,6 @@ import io.varve.protocol.runtime.Environment;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -163,8 +162,8 @@ public final class ClusterRestore {
     }
 
     private static CompletableFuture<Void> copyShard(Transfer transfer, ShardImage image) {
-        return transfer.listDestination(image.getKey("")).thenCompose(storedKeys -> {
-            ShardCopier copier = new ShardCopier(transfer, image, storedKeys, new HashSet<>());
+        return transfer.listDestination(image.getKey("")).thenCompose(stored -> {
+            ShardCopier copier = new ShardCopier(transfer, image, new Inventory(transfer, stored, List.of()));
             return copier.copyIndexFiles().thenCompose(ignored -> copier.copyRegisteredObjects(image.index, Set.of()));
         });
     }

@@ -8,6 +8,7 @@ import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.Requests;
+import io.varve.storage.ListPage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,41 +23,48 @@ final class DatabaseBackup {
     private static final Pattern PAGE_KEY = Pattern.compile(PAGE_PREFIX + "[0-9a-f]{64}-\\d{1,18}");
     private static final int PARALLEL_PAGE_COUNT = 16;
 
+    /** A page's key already has the hash of its content. */
+    private static final long CONTENT_HASH = 0;
+
     private final Transfer transfer;
     private final BackupHead head;
-    private final Map<String, String> verifiedKeysByHash = new HashMap<>();
-    private final Map<String, String> reusableKeysByHash = new HashMap<>();
+    private final Inventory inventory;
+    private final Map<String, String> keysByHash = new HashMap<>();
 
-    DatabaseBackup(Transfer transfer, BackupHead head) {
+    private DatabaseBackup(Transfer transfer, BackupHead head, Map<String, ListPage.Entry> storedPages) {
         this.transfer = transfer;
         this.head = head;
+        this.inventory = new Inventory(transfer, storedPages, head.footer().getPageFingerprintsList());
+        findReusablePages(storedPages.keySet());
     }
 
-    CompletableFuture<BackupHead> runBackup(Streams streams, BackupFooter.Builder next) {
+    static CompletableFuture<BackupHead> runBackup(
+            Transfer transfer, BackupHead head, Streams streams, BackupFooter.Builder next) {
         int shard = Requests.getShard(next.getDatabase(), next.getShardCount());
-        return listPageKeys(transfer)
-                .thenAccept(this::findReusablePages)
-                .thenCompose(ignored -> SnapshotRetry.runAttempts(
+        return listPages(transfer)
+                .thenApply(storedPages -> new DatabaseBackup(transfer, head, storedPages))
+                .thenCompose(backup -> SnapshotRetry.runAttempts(
                         transfer.source(),
                         () -> ShardImage.readLatest(transfer, streams, shard)
-                                .thenCompose(image -> PreviousBackup.checkDatabase(transfer, head.footer(), image)
-                                        .thenCompose(checked -> image.index.read(
-                                                view -> DatabaseLineage.findLastRequestId(view, next.getDatabase())))
-                                        .thenAccept(next::setLastRequestId)
-                                        .thenApply(recorded -> image))
-                                .thenCompose(image -> {
-                                    PageReader reader =
-                                            new PageReader(image, next.getDatabase(), next.getStartTimeMs());
-                                    next.clearPageKeys();
-                                    return reader.visitPages(PARALLEL_PAGE_COUNT, page -> copyPage(reader, page, next));
-                                })))
+                                .thenCompose(image -> backup.copyImage(image, next))))
                 .thenCompose(ignored -> head.publishRun(transfer, next));
     }
 
-    static CompletableFuture<Set<String>> listPageKeys(Transfer transfer) {
-        return transfer.listDestination(PAGE_PREFIX).thenApply(keys -> {
-            keys.removeIf(key -> !PAGE_KEY.matcher(key).matches());
-            return keys;
+    private CompletableFuture<Void> copyImage(ShardImage image, BackupFooter.Builder next) {
+        PageReader reader = new PageReader(image, next.getDatabase(), next.getStartTimeMs());
+        return PreviousBackup.checkDatabase(transfer, head.footer(), image)
+                .thenCompose(checked ->
+                        image.index.read(view -> DatabaseLineage.findLastRequestId(view, next.getDatabase())))
+                .thenCompose(requestId -> {
+                    next.setLastRequestId(requestId).clearPageKeys().clearPageFingerprints();
+                    return reader.visitPages(PARALLEL_PAGE_COUNT, page -> copyPage(reader, page, next));
+                });
+    }
+
+    static CompletableFuture<Map<String, ListPage.Entry>> listPages(Transfer transfer) {
+        return transfer.listDestination(PAGE_PREFIX).thenApply(pages -> {
+            pages.keySet().removeIf(key -> !PAGE_KEY.matcher(key).matches());
+            return pages;
         });
     }
 
@@ -70,7 +78,7 @@ final class DatabaseBackup {
         Set<String> publishedKeys = new HashSet<>(head.footer().getPageKeysList());
         for (String key : keys) {
             if (publishedKeys.contains(key) || parseRun(key) > head.footer().getPublishedRun()) {
-                reusableKeysByHash.put(key.substring(PAGE_PREFIX.length(), key.lastIndexOf('-')), key);
+                keysByHash.put(key.substring(PAGE_PREFIX.length(), key.lastIndexOf('-')), key);
             }
         }
     }
@@ -78,7 +86,7 @@ final class DatabaseBackup {
     private CompletableFuture<Void> copyPage(PageReader reader, BackupPage page, BackupFooter.Builder next) {
         String hash = Hashing.sha256().hashBytes(page.toByteArray()).toString();
         int index = next.getPageKeysCount();
-        next.addPageKeys("");
+        next.addPageKeys("").addPageFingerprints(0);
         return findIntactPage(hash)
                 .thenCompose(intactKey -> {
                     if (intactKey.isPresent()) {
@@ -87,20 +95,22 @@ final class DatabaseBackup {
                     }
                     String key = PAGE_PREFIX + hash + "-" + head.footer().getStartedRun();
                     return reader.addBlocks(page)
-                            .thenCompose(fullPage -> transfer.writeObject(key, ObjectContent.fromMessage(fullPage)))
+                            .thenCompose(fullPage ->
+                                    inventory.writeObject(key, CONTENT_HASH, ObjectContent.fromMessage(fullPage)))
                             .thenApply(ignored -> key);
                 })
                 .thenAccept(key -> {
-                    verifiedKeysByHash.put(hash, key);
-                    next.setPageKeys(index, key);
+                    keysByHash.put(hash, key);
+                    next.setPageKeys(index, key).setPageFingerprints(index, inventory.getFingerprint(key));
                 });
     }
 
     private CompletableFuture<Optional<String>> findIntactPage(String hash) {
-        String key = reusableKeysByHash.get(hash);
-        return key == null || verifiedKeysByHash.containsKey(hash)
-                ? completedFuture(Optional.ofNullable(verifiedKeysByHash.get(hash)))
-                : ObjectContent.findIntact(ObjectContent.readObject(transfer.destination(), key))
-                        .thenApply(content -> content.map(ignored -> key));
+        String key = keysByHash.get(hash);
+        return key == null || inventory.isVerified(key)
+                ? completedFuture(Optional.ofNullable(key))
+                : inventory
+                        .checkObject(key, CONTENT_HASH, () -> ObjectContent.readObject(transfer.destination(), key))
+                        .thenApply(isIntact -> isIntact ? Optional.of(key) : Optional.empty());
     }
 }

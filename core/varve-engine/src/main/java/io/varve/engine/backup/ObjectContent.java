@@ -31,6 +31,11 @@ record ObjectContent(ObjectType type, ByteString body, ByteString footer) {
         return new ObjectContent(ObjectType.DATA, body, ByteString.EMPTY);
     }
 
+    /** Returns the size of the stored object. */
+    long computeSize() {
+        return (long) body.size() + footer.size() + ObjectFormat.TRAILER_BYTES;
+    }
+
     /** Reads {@code key}, which has no body, and verifies its footer. */
     static CompletableFuture<ObjectContent> readObject(StoreClient store, String key) {
         return readObject(store, key, body -> {});

@@ -9,6 +9,7 @@ import io.varve.engine.format.BackupFooter;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.ledger.ImportLedger;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Checks that the source continues the published backup, which may be the only copy of its data. */
@@ -18,17 +19,19 @@ final class PreviousBackup {
 
     private PreviousBackup() {}
 
-    static CompletableFuture<Void> checkShard(Transfer transfer, BackupFooter published, ShardImage source) {
+    /** Returns the published state of {@code shard}, unless there is none or its snapshot is damaged. */
+    static CompletableFuture<Optional<ShardImage>> readShard(Transfer transfer, BackupFooter published, int shard) {
         return published.getPublishedRun() == 0
-                ? completedFuture(null)
+                ? completedFuture(Optional.empty())
                 : ObjectContent.findIntact(ShardImage.readBackup(
-                                transfer.destination(),
-                                new IndexCache(CACHE_BYTES, source.store.getEnvironment()),
-                                source.shard,
-                                published.getPublishedRun()))
-                        .thenCompose(previous -> previous.isEmpty()
-                                ? completedFuture(null)
-                                : checkHeadsAfter("", previous.get(), source));
+                        transfer.destination(),
+                        new IndexCache(CACHE_BYTES, transfer.destination().getEnvironment()),
+                        shard,
+                        published.getPublishedRun()));
+    }
+
+    static CompletableFuture<Void> checkShard(Optional<ShardImage> previous, ShardImage source) {
+        return previous.map(image -> checkHeadsAfter("", image, source)).orElse(completedFuture(null));
     }
 
     private static CompletableFuture<Void> checkHeadsAfter(String name, ShardImage previous, ShardImage source) {

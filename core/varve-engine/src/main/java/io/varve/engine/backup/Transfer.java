@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.varve.engine.index.IndexCache;
-import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.ShardConcurrency;
 import io.varve.engine.store.StoreClient;
@@ -14,10 +13,10 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ListPage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -80,18 +79,23 @@ record Transfer(
                 source.getEventLoop());
     }
 
-    /** Runs {@code copy}, which holds an object of several MiB, on this transfer's event loop once few others run. */
-    <T> CompletableFuture<T> runLargeCopy(Supplier<CompletableFuture<T>> copy) {
+    /** Runs {@code copy} on this transfer's event loop. One that may hold an object of several MiB waits until few such others run. */
+    <T> CompletableFuture<T> runCopy(boolean mayBeLarge, Supplier<CompletableFuture<T>> copy) {
+        if (!mayBeLarge) {
+            return copy.get();
+        }
         return largeCopyLimiter
                 .submit(() -> completedFuture(copy).thenComposeAsync(Supplier::get, source.getEventLoop()))
                 .whenCompleteAsync((result, error) -> {}, source.getEventLoop());
     }
 
-    CompletableFuture<Void> writeObject(String key, ObjectContent content) {
-        return tryWriteObject(key, null, content).thenAccept(token -> {
+    /** Returns the version token of the new object. */
+    CompletableFuture<String> writeObject(String key, ObjectContent content) {
+        return tryWriteObject(key, null, content).thenApply(token -> {
             checkState(token.isPresent(), "The destination already has an object '%s' with other content", key);
             requiredKeys.addKey(key);
-            progress.recordCopy((long) content.body().size() + content.footer().size() + ObjectFormat.TRAILER_BYTES);
+            progress.recordCopy(content.computeSize());
+            return token.get();
         });
     }
 
@@ -111,14 +115,15 @@ record Transfer(
         return write;
     }
 
-    CompletableFuture<Set<String>> listDestination(String prefix) {
-        Set<String> keys = new HashSet<>();
+    /** Returns the objects under {@code prefix}, by key. */
+    CompletableFuture<Map<String, ListPage.Entry>> listDestination(String prefix) {
+        Map<String, ListPage.Entry> entries = new HashMap<>();
         return destination
                 .listPages(prefix, page -> {
-                    page.entries().forEach(entry -> keys.add(entry.key()));
+                    page.entries().forEach(entry -> entries.put(entry.key(), entry));
                     return completedFuture(null);
                 })
-                .thenApply(ignored -> keys);
+                .thenApply(ignored -> entries);
     }
 
     CompletableFuture<Void> deleteObjects(List<String> keys) {

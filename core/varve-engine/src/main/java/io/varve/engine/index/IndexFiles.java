@@ -1,5 +1,7 @@
 package io.varve.engine.index;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
@@ -24,6 +26,13 @@ public final class IndexFiles {
     /** Returns the files' keys, relative to the shard prefix. */
     public List<String> getNames() {
         return List.copyOf(layoutsByName.keySet());
+    }
+
+    /** Returns a hash of all that {@link #verifyFile} expects of the file {@code name}. */
+    public long hashLayouts(String name) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        layoutsByName.get(name).forEach(layout -> hash.putByteArray(layout.toByteArray()));
+        return hash.getAsLong();
     }
 
     /** Checks each section of the file {@code name} in {@code body}, which was read from {@code key}. No later manifest names other bytes. */

@@ -48,7 +48,8 @@ public record PrefixedStore(ObjectStore store, String prefix) implements ObjectS
         return store.list(prefix + keyPrefix, continuation)
                 .thenApply(page -> new ListPage(
                         page.entries().stream()
-                                .map(entry -> new ListPage.Entry(removePrefix(entry.key()), entry.size()))
+                                .map(entry ->
+                                        new ListPage.Entry(removePrefix(entry.key()), entry.size(), entry.token()))
                                 .toList(),
                         page.continuation()));
     }
