@@ -5,6 +5,7 @@ import io.varve.bench.load.ContentFormat;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.Payload;
 import io.varve.bench.load.Traffic;
+import io.varve.bench.machines.FaultWindows;
 import io.varve.bench.machines.MachineList;
 import io.varve.bench.machines.MachinePlan;
 import io.varve.bench.machines.MachineRun;
@@ -91,6 +92,26 @@ final class MachineCommand extends ReportCommand {
     private Duration preemptionInterval = Duration.ofSeconds(10);
 
     @Option(
+            names = "--preempt-window",
+            paramLabel = "TIME",
+            description = "Adds a window after that of --duration, and confines --preempt to it.")
+    private Duration preemptWindow = Duration.ZERO;
+
+    @Option(
+            names = "--pause-kill-window",
+            paramLabel = "TIME",
+            description =
+                    "Then adds a window in which a tenth of the nodes get SIGSTOP after 2 s, and SIGKILL and a restart after 10 s.")
+    private Duration pauseKillWindow = Duration.ZERO;
+
+    @Option(
+            names = "--fault-window",
+            paramLabel = "TIME",
+            description =
+                    "Adds a last window, for faults from outside. windows.csv in --dir has its time once the warm-up starts.")
+    private Duration faultWindow = Duration.ZERO;
+
+    @Option(
             names = "--log-dir",
             paramLabel = "DIRECTORY",
             description = "Takes the whole logs, so that --dir stays below 100 KB. Default: --dir.")
@@ -114,7 +135,8 @@ final class MachineCommand extends ReportCommand {
                 linkMbitPerSecond,
                 phaseTimeout,
                 lostHostTimeout,
-                new Preemption(preemptionSignal, preemptionInterval));
+                new Preemption(preemptionSignal, preemptionInterval),
+                new FaultWindows(preemptWindow, pauseKillWindow, faultWindow));
         return MachineRun.runPart(plan, new MachineProcesses(options, logDirectory), getProgressWriter());
     }
 }

@@ -1,6 +1,7 @@
 package io.varve.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.report.Report;
@@ -164,6 +165,48 @@ class MachineCommandTest {
 
     @Tag("slow")
     @Test
+    void consecutiveWindowsHaveTheirOwnFaultsAndFigures() throws IOException {
+        startMachines(
+                "--duration 4s --preempt kill --preempt-interval 6s --preempt-window 9s --pause-kill-window 12s --fault-window 2s",
+                "store",
+                "host",
+                "host",
+                "host");
+        waitForState(0, "loading");
+        List<String[]> times = Files.readAllLines(getReportDirectory(0).resolve("windows.csv")).stream()
+                .skip(1)
+                .map(line -> line.split(",", -1))
+                .toList();
+        waitForSuccess();
+
+        Report merged = mergeReports(0, "--max-p99-ratio=100000", 0, 1, 2, 3);
+        List<Report> windows = merged.getReports("windows");
+        assertThat(windows)
+                .map(row -> row.getText("window"))
+                .containsExactly("window", "preempt_window", "pause_kill_window", "fault_window");
+        assertThat(windows)
+                .allMatch(row ->
+                        row.getNumber("usd_per_million_commits") > 0 && row.getNumber("commit_to_put_p99_ratio") > 0);
+        assertThat(times)
+                .hasSize(4)
+                .allSatisfy(row -> assertThat(readReport(0)
+                                        .getReport("stages")
+                                        .getReport(row[0])
+                                        .getNumber("start_epoch_ms")
+                                / 1e3)
+                        .isCloseTo(Double.parseDouble(row[1]), within(1.9)));
+        assertThat(merged.getReports("preemptions")).singleElement().matches(row -> row.getNumber("second") == 7);
+        assertThat(merged.getReports("pauses")).singleElement().matches(row -> row.getNumber("second") >= 15);
+        assertThat(merged.getNumber("acknowledged_count"))
+                .isEqualTo(windows.get(0).getNumber("acknowledged_count"));
+        // The profile describes only the main window, which has 240 of 1,650 expected commits.
+        assertThat(merged.getReports("database_classes").get(0).getNumber("commit_count"))
+                .isBetween(150.0, 330.0);
+        assertThat(merged.getNumber("checked_commit_count")).isGreaterThan(1400);
+    }
+
+    @Tag("slow")
+    @Test
     void aMachineWithOtherSettingsAbortsTheRun() throws IOException {
         writeMachineList("store", "host");
         startMachine(0, "--duration 5s");
@@ -181,6 +224,8 @@ class MachineCommandTest {
         "store host, --index 0 --link-mbit 0, --link-mbit is 0.0",
         "store host, --index 0 --link-mbit 1 --databases 1, expected at least 2",
         "store host, --index 0 --link-mbit 1 --nodes 5, --nodes does not apply to machine",
+        "store host, --index 0 --link-mbit 1 --preempt-window 5s, --preempt-window needs --preempt",
+        "store host, --index 0 --link-mbit 1 --pause-kill-window 5s, expected 0 or at least 11 s",
         "store host, --index 0 --link-mbit 1, --dir is missing",
         "host host, --index 0 --link-mbit 1, at least one store",
         "store node, --index 0 --link-mbit 1, has the line 'node"

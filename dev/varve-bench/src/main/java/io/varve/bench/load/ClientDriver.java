@@ -72,9 +72,9 @@ public final class ClientDriver implements Driver {
 
     private record BlockKey(int databaseIndex, long blockId) {}
 
-    private ClientDriver(String endpoints, LoadSpec spec, Environment environment, @Nullable Path profileFile) {
+    private ClientDriver(String endpoints, LoadSpec spec, Environment environment, @Nullable CommitTracer tracer) {
         traffic = spec.traffic();
-        tracer = profileFile == null ? null : new CommitTracer(spec.window(), profileFile);
+        this.tracer = tracer;
         int count = spec.traffic().databaseCount();
         Traffic.Stress stress = spec.traffic().stress();
         removedBlocks = stress.uncachedReadsPerSecond() > 0 ? ConcurrentHashMap.newKeySet() : null;
@@ -97,15 +97,19 @@ public final class ClientDriver implements Driver {
         removableBlockIds = new AtomicLongArray(count);
     }
 
-    /** With a directory as the argument, the worker writes a {@link CommitProfile} there. */
+    /** With the arguments DIRECTORY and END_MICROS, the worker writes a {@link CommitProfile} of the window up to that time. */
     public static void main(String[] arguments) throws IOException {
         // Each client has its own connections. With its own threads too, 10,000 would exceed a machine's process ids.
         Environment environment =
                 new SystemEnvironment("varve-client", 1, Runtime.getRuntime().availableProcessors());
-        Path profileFile = arguments.length == 0
-                ? null
-                : Path.of(arguments[0], "worker-" + ProcessHandle.current().pid() + CommitProfile.FILE_SUFFIX);
-        Worker.runProcess((endpoints, spec) -> new ClientDriver(endpoints, spec, environment, profileFile));
+        Worker.runProcess((endpoints, spec) -> new ClientDriver(
+                endpoints, spec, environment, arguments.length == 0 ? null : createTracer(spec, arguments)));
+    }
+
+    private static CommitTracer createTracer(LoadSpec spec, String[] arguments) {
+        return new CommitTracer(
+                new Window(spec.window().startMicros(), Long.parseLong(arguments[1])),
+                Path.of(arguments[0], "worker-" + ProcessHandle.current().pid() + CommitProfile.FILE_SUFFIX));
     }
 
     private VarveClient connectClient(String endpoints, Environment environment, Executor callbacks) {

@@ -137,6 +137,7 @@ final class CommitTracer {
             long endMicros = readMicros();
             return new CommitProfile.Commit(
                     (int) Math.floorDiv(commit.getScheduledMicros() - window.startMicros(), 1_000_000),
+                    window.contains(commit.getScheduledMicros()),
                     commit.getDatabaseIndex() == 0,
                     leader,
                     hasFailed ? -1 : commit.getLatenessMicros() + endMicros - startMicros,

@@ -65,7 +65,7 @@ final class BarrierKeeper implements Runnable {
     private List<Machine> releaseLoad() {
         // The listings would otherwise be the only load that the first simulator has beyond its share.
         Uninterruptibles.sleepUninterruptibly(
-                Duration.of(plan.hostLoad().window().endMicros(), ChronoUnit.MICROS));
+                Duration.of(plan.getWholeLoad().window().endMicros(), ChronoUnit.MICROS));
         Duration drainTimeout = plan.lostHostTimeout().plus(Worker.DRAIN_TIMEOUT);
         List<Machine> hosts = releaseArrivals(Phase.DRAINING, plan.machines().getHosts(), plan.lostHostTimeout());
         hosts = releaseArrivals(Phase.LOADED, hosts, drainTimeout);

@@ -50,14 +50,18 @@ final class ClusterTables {
                 .put("processor", report.getText("processor"));
     }
 
-    /** Returns the sum over all machines of a counter's increase in the window. */
+    /** Returns the sum over all machines of a counter's increase in the main window. */
     double sumCounter(String name) {
-        return sumCounter(reports, name);
+        return sumCounter(Stage.WINDOW, name);
     }
 
-    double sumCounters(String prefix) {
-        return listCounters(prefix).stream()
-                .mapToDouble(name -> sumCounter(prefix + name))
+    double sumCounter(Stage stage, String name) {
+        return sumCounter(reports, stage, name);
+    }
+
+    double sumCounters(Stage stage, String prefix) {
+        return listCounters(stage, prefix).stream()
+                .mapToDouble(name -> sumCounter(stage, prefix + name))
                 .sum();
     }
 
@@ -68,6 +72,9 @@ final class ClusterTables {
             List<Report> figures = selectCompleted(stage).stream()
                     .map(report -> getStage(report, stage))
                     .toList();
+            if (figures.isEmpty() && stage.isOptional()) {
+                continue;
+            }
             ToDoubleFunction<Report> end = completed -> getSeconds(completed, "end_epoch_ms", originMillis);
             rows.add(new Report()
                     .put("phase", stage.getField())
@@ -88,14 +95,14 @@ final class ClusterTables {
         return rows;
     }
 
-    /** The warm-up and the window have a fixed length, so they have no rows. */
+    /** The warm-up and the windows have a fixed length, so they have no rows. */
     List<Report> describeLastMachines() {
         List<Report> rows = new ArrayList<>();
         for (Stage stage : Stage.values()) {
             ToDoubleFunction<Report> end = report -> getSeconds(getStage(report, stage), "end_epoch_ms", originMillis);
             selectCompleted(stage).stream()
                     .sorted(Comparator.comparingDouble(end).reversed())
-                    .limit(stage == Stage.WARM_UP || stage == Stage.WINDOW ? 0 : LAST_MACHINE_COUNT)
+                    .limit(stage.hasFixedDuration() ? 0 : LAST_MACHINE_COUNT)
                     .forEach(report -> rows.add(new Report()
                             .put("phase", stage.getField())
                             .put("finished_s", end.applyAsDouble(report))
@@ -134,24 +141,30 @@ final class ClusterTables {
         List<Report> leaders = selectRole("leader");
         List<Report> spares = selectRole("spare");
         double minMillis = MIN_THREAD_SHARE * sumCounter("node_cpu_ms");
-        return listCounters(NodeMeter.THREAD_CPU_PREFIX).stream()
+        return listCounters(Stage.WINDOW, NodeMeter.THREAD_CPU_PREFIX).stream()
                 .filter(name -> sumCounter(NodeMeter.THREAD_CPU_PREFIX + name) >= minMillis)
                 .map(name -> new Report()
                         .put("threads", name)
                         .put(
                                 "leader_cpu_us_per_commit",
-                                1e3 * sumCounter(leaders, NodeMeter.THREAD_CPU_PREFIX + name) / commitCount)
+                                1e3
+                                        * sumCounter(leaders, Stage.WINDOW, NodeMeter.THREAD_CPU_PREFIX + name)
+                                        / commitCount)
                         .put(
                                 "leader_wait_us_per_commit",
-                                1e3 * sumCounter(leaders, NodeMeter.THREAD_WAIT_PREFIX + name) / commitCount)
+                                1e3
+                                        * sumCounter(leaders, Stage.WINDOW, NodeMeter.THREAD_WAIT_PREFIX + name)
+                                        / commitCount)
                         .put(
                                 "spare_cpu_us_per_commit",
-                                1e3 * sumCounter(spares, NodeMeter.THREAD_CPU_PREFIX + name) / commitCount))
+                                1e3
+                                        * sumCounter(spares, Stage.WINDOW, NodeMeter.THREAD_CPU_PREFIX + name)
+                                        / commitCount))
                 .toList();
     }
 
     List<Report> describeStoreRequests(double windowSeconds, double commitCount) {
-        return listCounters(SimulatorMeter.REQUEST_PREFIX).stream()
+        return listCounters(Stage.WINDOW, SimulatorMeter.REQUEST_PREFIX).stream()
                 .map(name -> new Report()
                         .put("request", name)
                         .put("per_second", sumCounter(SimulatorMeter.REQUEST_PREFIX + name) / windowSeconds)
@@ -196,13 +209,13 @@ final class ClusterTables {
         return figures;
     }
 
-    /** Returns the window's counters with {@code prefix}, without it, the largest first. */
-    private List<String> listCounters(String prefix) {
+    /** Returns the counters of {@code stage} with {@code prefix}, without it, the largest first. */
+    private List<String> listCounters(Stage stage, String prefix) {
         return reports.stream()
-                .flatMap(report -> getStage(report, Stage.WINDOW).listFields().stream())
+                .flatMap(report -> getStage(report, stage).listFields().stream())
                 .filter(name -> name.startsWith(prefix))
                 .distinct()
-                .sorted(Comparator.comparingDouble((String name) -> sumCounter(name))
+                .sorted(Comparator.comparingDouble((String name) -> sumCounter(stage, name))
                         .reversed())
                 .map(name -> name.substring(prefix.length()))
                 .toList();
@@ -221,9 +234,9 @@ final class ClusterTables {
                 .toList();
     }
 
-    private static double sumCounter(List<Report> machines, String name) {
+    private static double sumCounter(List<Report> machines, Stage stage, String name) {
         return machines.stream()
-                .mapToDouble(report -> getCounter(getStage(report, Stage.WINDOW), name))
+                .mapToDouble(report -> getCounter(getStage(report, stage), name))
                 .sum();
     }
 

@@ -15,6 +15,7 @@ import io.varve.bench.run.LoadRun;
 import io.varve.bench.run.MachineProcesses;
 import io.varve.bench.summary.Latencies;
 import io.varve.bench.summary.LoadSummary;
+import io.varve.bench.verify.CachingStore;
 import io.varve.bench.verify.SampledStore;
 import io.varve.bench.verify.Verification;
 import io.varve.client.ClusterStatus;
@@ -25,6 +26,7 @@ import io.varve.localcluster.SimulatedStore;
 import io.varve.protocol.ConnectionString;
 import io.varve.server.StoreReader;
 import io.varve.simulator.SimulatorControl;
+import io.varve.storage.ObjectStore;
 import io.varve.storage.s3.S3ObjectStoreProvider;
 import java.io.IOException;
 import java.net.URI;
@@ -68,7 +70,7 @@ final class HostLoad {
         this.processes = processes;
         this.report = report;
         this.coordinator = coordinator;
-        spec = plan.hostLoad();
+        spec = plan.getWholeLoad();
         hosts = plan.machines().getHosts();
         hostIndex = hosts.indexOf(plan.getMachine());
         storeUri = MachineList.createBucketUri("varve", plan.machines().getStores());
@@ -90,7 +92,7 @@ final class HostLoad {
             String endpoints = describeEndpoints(status);
             // Beyond loopback, a mutation must name its cluster.
             try (VarveClient boundClient = connectClient(endpoints)) {
-                load = measureLoad(endpoints, node, boundClient, runId);
+                load = measureLoad(endpoints, node, meter, boundClient, runId);
             }
             report.removeMeter(meter);
             report.switchStage(null);
@@ -165,13 +167,15 @@ final class HostLoad {
                 .build();
     }
 
-    private MeasuredLoad measureLoad(String endpoints, SupervisedNode node, VarveClient client, String runId)
+    private MeasuredLoad measureLoad(
+            String endpoints, SupervisedNode node, NodeMeter meter, VarveClient client, String runId)
             throws IOException {
         LoadSpec referenceSpec = spec.withOneWorker(LoadRun.createReferenceTraffic(Math.max(
                 MIN_REFERENCE_WRITES_PER_SECOND,
                 Math.min(plan.getTotalCommitsPerSecond(), LoadRun.REFERENCE_WRITES_PER_SECOND) / hosts.size())));
         try (WorkerGroup workers = new WorkerGroup(
-                        logFile -> processes.createWorkerCommand(spec, logFile),
+                        logFile -> processes.createWorkerCommand(
+                                spec, plan.hostLoad().window(), logFile),
                         endpoints,
                         spec,
                         processes.getLogDirectory().resolve("worker"),
@@ -203,14 +207,16 @@ final class HostLoad {
             if (plan.preemption().signal() != Preemption.Signal.NONE) {
                 MachineRun.startDaemon("preemptor", new LeaderPreemptor(plan, report, node, client, clock, runId));
             }
+            if (NodePauser.selectHosts(hosts, runId).contains(plan.getMachine())) {
+                NodePauser pauser = new NodePauser(plan, report, node, meter, clock);
+                plan.findWindow(Stage.PAUSE_KILL_WINDOW)
+                        .ifPresent(window -> MachineRun.startDaemon("pauser", () -> pauser.pauseAndKillNode(window)));
+            }
             ReferenceClock referenceClock = waitForWindowEnd(clock);
             // A partition can delay this, and the figures must not wait for it.
             MachineRun.startDaemon("draining", () -> coordinator.completePhase(Phase.DRAINING));
             report.recordLogs(processes.getLogDirectory());
-            Latencies puts =
-                    new LoadSummary(referenceSpec, reference.waitForResults().logs()).getCommitLatencies();
-            puts.writeFile(directory.resolve(MachineReport.STORE_PUT_HISTOGRAM));
-            report.putAll(puts.toReport("store_put"));
+            recordReferenceWrites(referenceSpec, reference.waitForResults().logs());
             List<OperationLog> logs = workers.waitForResults().logs();
             recordLoad(logs);
             List<Integer> exitCodes = node.getUnexpectedExitCodes();
@@ -242,12 +248,26 @@ final class HostLoad {
         return referenceClock;
     }
 
+    private void recordReferenceWrites(LoadSpec referenceSpec, List<OperationLog> logs) throws IOException {
+        for (MeasuredWindow window : plan.listWindows()) {
+            Latencies puts = new LoadSummary(referenceSpec, window.interval(), logs).getCommitLatencies();
+            puts.writeFile(directory.resolve(window.stage().getFileName(MachineReport.STORE_PUT_HISTOGRAM)));
+            report.putWindowFigures(window.stage(), puts.toReport("store_put"));
+        }
+    }
+
     private void recordLoad(List<OperationLog> logs) throws IOException {
-        LoadSummary summary = new LoadSummary(spec, logs);
-        summary.getCommitLatencies().writeFile(directory.resolve(MachineReport.COMMIT_HISTOGRAM));
-        summary.getReadLatencies().writeFile(directory.resolve(MachineReport.READ_HISTOGRAM));
-        // Unlike the summary's counts, these include the warm-up.
-        report.putAll(summary.toReport()
+        for (MeasuredWindow window : plan.listWindows()) {
+            LoadSummary summary = new LoadSummary(spec, window.interval(), logs);
+            summary.getCommitLatencies()
+                    .writeFile(directory.resolve(window.stage().getFileName(MachineReport.COMMIT_HISTOGRAM)));
+            if (window.stage() == Stage.WINDOW) {
+                summary.getReadLatencies().writeFile(directory.resolve(MachineReport.READ_HISTOGRAM));
+            }
+            report.putWindowFigures(window.stage(), summary.toReport());
+        }
+        // These counts include the warm-up and all windows.
+        report.putAll(new Report()
                 .put("sent_commit_count", streamCommits(logs).count())
                 .put(
                         "sent_conflict_count",
@@ -258,17 +278,14 @@ final class HostLoad {
 
     private void verifyOwnDatabases(RecordExchange exchange, List<Machine> senders) {
         List<OperationLog> logs = exchange.fetchRecords(senders);
-        try (SampledStore store = new SampledStore(
-                        S3ObjectStoreProvider.open(storeUri, "verifier", SimulatedStore.SECRET_ACCESS_KEY));
+        boolean hasLostHosts = senders.size() < hosts.size();
+        ObjectStore simulators = S3ObjectStoreProvider.open(storeUri, "verifier", SimulatedStore.SECRET_ACCESS_KEY);
+        // Each sender has killed its node, but that of a lost host may still write.
+        try (SampledStore store = new SampledStore(hasLostHosts ? simulators : new CachingStore(simulators));
                 StoreReader reader = StoreReader.open(store);
                 VarveClient client = VarveClient.connect(reader)) {
-            Verification verification = Verification.verifyDatabases(
-                    client,
-                    spec,
-                    logs,
-                    store,
-                    exchange::isOwnDatabase,
-                    /* hasLostLogs= */ senders.size() < hosts.size());
+            Verification verification =
+                    Verification.verifyDatabases(client, spec, logs, store, exchange::isOwnDatabase, hasLostHosts);
             report.putAll(verification
                     .toReport()
                     .put("checked_commit_count", streamCommits(logs).count())

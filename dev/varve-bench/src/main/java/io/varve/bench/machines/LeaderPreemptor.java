@@ -44,7 +44,8 @@ final class LeaderPreemptor implements Runnable {
 
     @Override
     public void run() {
-        Window window = plan.hostLoad().window();
+        Window window =
+                plan.findWindow(Stage.PREEMPT_WINDOW).orElse(plan.hostLoad().window());
         long intervalMicros = TimeUnit.MICROSECONDS.convert(plan.preemption().interval());
         List<Report> preemptions = new ArrayList<>();
         for (long micros = window.startMicros() + intervalMicros / 2;
@@ -57,13 +58,18 @@ final class LeaderPreemptor implements Runnable {
             if (shardCount > 0 && clock.getMicros() < micros) {
                 clock.waitUntil(micros);
                 node.preemptNode(plan.preemption().signal());
-                preemptions.add(new Report()
-                        .put("second", (micros - window.startMicros()) / 1_000_000)
-                        .put("machine", plan.machineIndex())
-                        .put("shard_count", shardCount));
+                preemptions.add(describeFault(plan, micros, shardCount));
                 report.putAll(new Report().put("preemptions", preemptions));
             }
         }
+    }
+
+    /** Describes a signal to this host's node, which led {@code shardCount} shards. The main window starts at second 0. */
+    static Report describeFault(MachinePlan plan, long micros, long shardCount) {
+        return new Report()
+                .put("second", (micros - plan.hostLoad().window().startMicros()) / 1_000_000)
+                .put("machine", plan.machineIndex())
+                .put("shard_count", shardCount);
     }
 
     /** Returns the number of shards that this host's node leads if the drawn shard is among them, and otherwise 0. */

@@ -3,13 +3,16 @@ package io.varve.bench.machines;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.Window;
 import io.varve.bench.machines.MachineList.Machine;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * What one machine knows about a run.
  *
- * @param hostLoad the load that each host offers
+ * @param hostLoad the load that each host offers, with the main window
  */
 public record MachinePlan(
         MachineList machines,
@@ -18,7 +21,8 @@ public record MachinePlan(
         double linkMbitPerSecond,
         Duration phaseTimeout,
         Duration lostHostTimeout,
-        Preemption preemption) {
+        Preemption preemption,
+        FaultWindows faultWindows) {
     public MachinePlan {
         checkArgument(
                 machineIndex >= 0 && machineIndex < machines.all().size(),
@@ -29,6 +33,27 @@ public record MachinePlan(
         // All commits to a sole database are conditional, and verifying their conflicts would compare the hosts'
         // clocks.
         checkArgument(hostLoad.traffic().databaseCount() >= 2, "--databases is 1; expected at least 2");
+        checkArgument(
+                faultWindows.preemption().isZero() || preemption.signal() != Preemption.Signal.NONE,
+                "--preempt-window needs --preempt term or --preempt kill");
+    }
+
+    List<MeasuredWindow> listWindows() {
+        return faultWindows.listWindows(hostLoad.window());
+    }
+
+    Optional<Window> findWindow(Stage stage) {
+        return listWindows().stream()
+                .filter(window -> window.stage() == stage)
+                .map(MeasuredWindow::interval)
+                .findFirst();
+    }
+
+    /** Returns {@link #hostLoad} with one window that spans all. */
+    LoadSpec getWholeLoad() {
+        List<MeasuredWindow> windows = listWindows();
+        long endMicros = windows.get(windows.size() - 1).interval().endMicros();
+        return hostLoad.withWindow(new Window(hostLoad.window().startMicros(), endMicros));
     }
 
     Machine getMachine() {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -33,6 +34,7 @@ final class MachineReport implements AutoCloseable {
     static final String COMMIT_HISTOGRAM = "commit.hlog";
     static final String STORE_PUT_HISTOGRAM = "store-put.hlog";
     static final String READ_HISTOGRAM = "read.hlog";
+    static final String WINDOWS_FILE_NAME = "windows.csv";
     static final String FINISHED = "finished";
 
     private static final Path PROC_DIRECTORY = Path.of("/proc");
@@ -122,17 +124,20 @@ final class MachineReport implements AutoCloseable {
         }
     }
 
-    /** Blocks during the warm-up and the window, and records both. */
+    /** Blocks during the warm-up and all windows, and records each. */
     void recordLoad(RunClock clock, @Nullable Stage nextStage) throws IOException {
         Window window = plan.hostLoad().window();
+        writeWindowTimes(clock);
         switchStage(Stage.WARM_UP);
         synchronized (this) {
             usage = new ResourceUsage(plan.linkMbitPerSecond());
             samples = new SampleFile(file.resolveSibling(SampleFile.FILE_NAME), clock, window, totals);
         }
         clock.waitUntil(window.startMicros());
-        switchStage(Stage.WINDOW);
-        clock.waitUntil(window.endMicros());
+        for (MeasuredWindow measured : plan.listWindows()) {
+            switchStage(measured.stage());
+            clock.waitUntil(measured.interval().endMicros());
+        }
         switchStage(nextStage);
         synchronized (this) {
             isLoadOver = true;
@@ -149,13 +154,18 @@ final class MachineReport implements AutoCloseable {
     }
 
     synchronized void putAll(Report figures) {
-        Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
-        try {
-            Files.writeString(temporaryFile, fields.putAll(figures).toJson());
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write the report " + file, e);
-        }
+        replaceFile(file, fields.putAll(figures).toJson());
+    }
+
+    /** Adds {@code figures} to those of a window. The main window's are at the top level. */
+    synchronized void putWindowFigures(Stage window, Report figures) {
+        putAll(
+                window == Stage.WINDOW
+                        ? figures
+                        : new Report()
+                                .put(
+                                        window.getField(),
+                                        fields.getReport(window.getField()).putAll(figures)));
     }
 
     /** Omits the counters, which only a merge makes readable. */
@@ -166,6 +176,31 @@ final class MachineReport implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdown();
+    }
+
+    /** Lets a tool outside the benchmark schedule its faults. */
+    private void writeWindowTimes(RunClock clock) {
+        double originSeconds = System.currentTimeMillis() / 1e3 - clock.getMicros() / 1e6;
+        StringBuilder rows = new StringBuilder("window,start_epoch_seconds,end_epoch_seconds\n");
+        for (MeasuredWindow window : plan.listWindows()) {
+            rows.append(String.format(
+                    Locale.ROOT,
+                    "%s,%.3f,%.3f%n",
+                    window.stage().getField(),
+                    originSeconds + window.interval().startMicros() / 1e6,
+                    originSeconds + window.interval().endMicros() / 1e6));
+        }
+        replaceFile(file.resolveSibling(WINDOWS_FILE_NAME), rows.toString());
+    }
+
+    private static void replaceFile(Path target, String text) {
+        Path temporaryFile = target.resolveSibling(target.getFileName() + ".tmp");
+        try {
+            Files.writeString(temporaryFile, text);
+            Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write " + target, e);
+        }
     }
 
     private void recordStage(boolean isComplete) {

@@ -149,6 +149,11 @@ public final class MachineRun {
     private Report describeSettings() {
         LoadSpec load = plan.hostLoad();
         int hostCount = machines.getHosts().size();
+        Report windowDurations = new Report();
+        plan.listWindows().stream()
+                .filter(window -> window.stage().isOptional())
+                .forEach(window -> windowDurations.put(
+                        window.stage().getDurationField(), window.interval().getSeconds()));
         return new Report()
                 .put("host_count", hostCount)
                 .put("store_count", machines.getStores().size())
@@ -160,6 +165,7 @@ public final class MachineRun {
                 .put("content", load.traffic().payload().format().name().toLowerCase(Locale.ROOT))
                 .put("warmup_seconds", load.window().startMicros() / 1e6)
                 .put("duration_seconds", load.window().getSeconds())
+                .putAll(windowDurations)
                 .put("worker_count", (long) hostCount * load.workerCount())
                 .put("client_count", (long) hostCount * load.workerCount() * load.clientsPerWorker())
                 .put("shard_count", processes.getShardCount())

@@ -35,6 +35,7 @@ final class NodeMeter implements MachineReport.Meter {
 
     private final SupervisedNode node;
     private final URI metricsUri;
+    private volatile long ledShardCount;
 
     NodeMeter(SupervisedNode node, String httpAddress) {
         this.node = node;
@@ -73,7 +74,13 @@ final class NodeMeter implements MachineReport.Meter {
         }
     }
 
-    private static void recordLedShards(CounterTotals totals, double shardCount) {
+    /** Returns the value at the last reading. */
+    long getLedShardCount() {
+        return ledShardCount;
+    }
+
+    private void recordLedShards(CounterTotals totals, double shardCount) {
+        ledShardCount = (long) shardCount;
         totals.setGauge("led_shard_ms", shardCount);
         totals.setGauge("leader_ms", Math.signum(shardCount));
     }

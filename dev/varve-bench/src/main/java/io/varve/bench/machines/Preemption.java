@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Duration;
 
-/** How the benchmark stops a random leader, once in each {@code interval} of the window. */
+/** How the benchmark stops a random leader, once in each {@code interval} of the preemption window, or else of the main one. */
 public record Preemption(Signal signal, Duration interval) {
     /** The signal to the leader's process. */
     public enum Signal {

@@ -2,6 +2,7 @@ package io.varve.bench.machines;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.net.HostAndPort;
 import io.varve.bench.report.Report;
 import io.varve.bench.summary.Latencies;
 import java.io.IOException;
@@ -12,7 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -43,17 +46,24 @@ public final class ReportMerger {
 
     private final NavigableMap<Integer, Report> reports = new TreeMap<>();
     private final List<Report> problems = new ArrayList<>();
-    private final Latencies commits = new Latencies();
-    private final Latencies puts = new Latencies();
+    private final Set<String> partitionedHosts;
+    private final WindowTable windows = new WindowTable(this::addProblem);
     private final Latencies reads = new Latencies();
     private final CommitTables commitTables = new CommitTables();
     private String runId = "";
 
-    private ReportMerger() {}
+    private ReportMerger(Set<String> partitionedHosts) {
+        this.partitionedHosts = partitionedHosts;
+    }
 
-    /** Throws {@link IllegalArgumentException} if there is no report, two of one machine, or reports of different runs. */
-    public static Report mergeReports(List<Path> directories, double maxP99Ratio) throws IOException {
-        ReportMerger merger = new ReportMerger();
+    /**
+     * Throws {@link IllegalArgumentException} if there is no report, two of one machine, or reports of different runs.
+     *
+     * @param partitionedHosts the addresses, without ports, of the hosts that were partitioned in the fault window
+     */
+    public static Report mergeReports(List<Path> directories, double maxP99Ratio, Set<String> partitionedHosts)
+            throws IOException {
+        ReportMerger merger = new ReportMerger(partitionedHosts);
         for (Path directory : directories) {
             // The check of the machines' indexes finds a missing report.
             if (Files.exists(directory.resolve(MachineReport.FILE_NAME))) {
@@ -62,6 +72,7 @@ public final class ReportMerger {
         }
         checkArgument(!merger.reports.isEmpty(), "None of the directories has a %s", MachineReport.FILE_NAME);
         merger.checkMachines();
+        merger.checkFaults();
         merger.checkTargets(maxP99Ratio);
         return merger.toReport();
     }
@@ -79,23 +90,34 @@ public final class ReportMerger {
                 directory,
                 reportRunId,
                 runId);
-        if (!report.getText("commit_p99_ms").isEmpty()) {
-            mergeHistogram(commits, directory.resolve(MachineReport.COMMIT_HISTOGRAM));
-        }
-        if (!report.getText("store_put_p99_ms").isEmpty()) {
-            mergeHistogram(puts, directory.resolve(MachineReport.STORE_PUT_HISTOGRAM));
-        }
+        windows.addMachine(report, directory, partitionedHosts.contains(parseHostName(report)));
         if (!report.getText("read_p99_ms").isEmpty()) {
-            mergeHistogram(reads, directory.resolve(MachineReport.READ_HISTOGRAM));
+            WindowTotals.mergeHistogram(reads, directory.resolve(MachineReport.READ_HISTOGRAM), this::addProblem);
         }
         commitTables.addMachine(report, directory);
     }
 
-    private void mergeHistogram(Latencies total, Path file) throws IOException {
-        if (Files.exists(file)) {
-            total.mergeFile(file);
-        } else {
-            addProblem("The histogram " + file + " is missing");
+    private static String parseHostName(Report report) {
+        return HostAndPort.fromString(report.getText("address")).getHost();
+    }
+
+    /** A window in which the benchmark sent no signal has not tested its fault. */
+    private void checkFaults() {
+        if (windows.hasWindow(Stage.PREEMPT_WINDOW)
+                && streamRows("preemptions").findAny().isEmpty()) {
+            addProblem("preempt_window: no leader was preempted");
+        }
+        if (windows.hasWindow(Stage.PAUSE_KILL_WINDOW)
+                && streamRows("pauses").findAny().isEmpty()) {
+            addProblem("pause_kill_window: no node was paused");
+        }
+        Set<String> unknownHosts = new TreeSet<>(partitionedHosts);
+        reports.values().stream()
+                .filter(report -> report.getText("role").equals(MachineList.HOST_ROLE))
+                .map(ReportMerger::parseHostName)
+                .forEach(unknownHosts::remove);
+        if (!unknownHosts.isEmpty()) {
+            addProblem("--partitioned-hosts has " + unknownHosts + ", which match no host's report");
         }
     }
 
@@ -128,26 +150,12 @@ public final class ReportMerger {
             addProblem("The hosts sent %.0f commits, and checked %.0f"
                     .formatted(sumField("sent_commit_count"), sumField("checked_commit_count")));
         }
-        for (String field : List.of("failed_count", "uncertain_count", "failed_read_count")) {
-            if (sumField(field) > 0) {
-                addProblem("%s is %.0f; expected 0".formatted(field, sumField(field)));
-            }
-        }
-        if (Double.isNaN(computeP99Ratio())) {
-            addProblem(
-                    "commit_to_put_p99_ratio is unknown: there are no samples, or over 1% of the reference writes failed");
-        } else if (computeP99Ratio() > maxP99Ratio) {
-            addProblem("commit_to_put_p99_ratio is " + Math.round(100 * computeP99Ratio()) / 100.0
-                    + "; expected at most " + maxP99Ratio);
-        }
-    }
-
-    private double computeP99Ratio() {
-        double putMillis = puts.getMillis(99);
-        return putMillis < Latencies.INFINITE_MICROS / 1e3 ? commits.getMillis(99) / putMillis : Double.NaN;
+        windows.checkTargets(maxP99Ratio);
     }
 
     private Report toReport() {
+        Latencies commits = windows.getMainWindow().getCommits();
+        Latencies puts = windows.getMainWindow().getPuts();
         Report merged = new Report()
                 .put("verdict", problems.isEmpty() ? PASSED : "failed")
                 .put("problems", problems)
@@ -156,7 +164,7 @@ public final class ReportMerger {
                 .put("commit_max_ms", commits.getMillis(100))
                 .putAll(puts.toReport("store_put"))
                 .put("store_put_sample_count", puts.getCount())
-                .put("commit_to_put_p99_ratio", computeP99Ratio())
+                .put("commit_to_put_p99_ratio", windows.getMainWindow().computePutRatio(99))
                 .putAll(reads.toReport("read"))
                 .put("read_max_ms", reads.getMillis(100));
         SUMMED_COUNTS.forEach(field -> merged.put(field, (long) sumField(field)));
@@ -197,8 +205,13 @@ public final class ReportMerger {
                 .put("node_cpu_us_per_commit", 1e3 * cluster.sumCounter("node_cpu_ms") / commitCount)
                 .put("worker_cpu_us_per_commit", 1e3 * cluster.sumCounter("worker_cpu_ms") / commitCount)
                 .put("takeover_count", (long) cluster.sumCounter("takeovers"))
-                .put("store_requests_per_commit", cluster.sumCounters(SimulatorMeter.REQUEST_PREFIX) / commitCount)
-                .put("usd_per_million_commits", cluster.sumCounters(SimulatorMeter.MICRO_USD_PREFIX) / commitCount)
+                .put(
+                        "store_requests_per_commit",
+                        cluster.sumCounters(Stage.WINDOW, SimulatorMeter.REQUEST_PREFIX) / commitCount)
+                .put(
+                        "usd_per_million_commits",
+                        cluster.sumCounters(Stage.WINDOW, SimulatorMeter.MICRO_USD_PREFIX) / commitCount)
+                .put("windows", windows.describeWindows(cluster))
                 .put("phases", cluster.describeStages())
                 .put("last_machines", cluster.describeLastMachines())
                 .put("machine_time", cluster.describeWindow())
@@ -211,6 +224,7 @@ public final class ReportMerger {
                         streamRows("preemptions")
                                 .sorted(Comparator.comparingDouble(row -> row.getNumber("second")))
                                 .toList())
+                .put("pauses", streamRows("pauses").toList())
                 .put("log_messages", countLogMessages());
     }
 

@@ -62,6 +62,14 @@ final class SupervisedNode implements AutoCloseable {
         }
     }
 
+    /** Sends SIGSTOP. A node that has just exited is restarted first. */
+    synchronized void pauseNode() {
+        restartIfExited();
+        if (!timer.isShutdown()) {
+            process.pause();
+        }
+    }
+
     @Override
     public synchronized void close() {
         timer.shutdownNow();

@@ -1,13 +1,19 @@
 package io.varve.bench.profile;
 
+import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import io.varve.bench.report.Report;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * The latencies, stage times and errors of a set of commits. Its histogram is exact to only 2%, because a machine's report has
@@ -24,7 +30,9 @@ public final class CommitGroup {
 
     private static final int NAMED_STAGE_COUNT = 4;
 
-    @JsonProperty
+    /** Keeps a profile small. The error of a sum is at most 0.5%. */
+    private static final MathContext WRITTEN_STAGE_PRECISION = new MathContext(3, RoundingMode.HALF_EVEN);
+
     private final NavigableMap<Integer, Long> countsByBucket = new TreeMap<>();
 
     @JsonProperty
@@ -39,6 +47,34 @@ public final class CommitGroup {
 
     static int findBucket(long micros) {
         return (int) (Math.log((double) Math.max(1, micros)) / Math.log(2) * BUCKETS_PER_DOUBLING);
+    }
+
+    /** Returns pairs of the distance from the previous bucket and a count, which compress better than a map. */
+    @JsonGetter("buckets")
+    long[] encodeBuckets() {
+        LongStream.Builder pairs = LongStream.builder();
+        int previousBucket = 0;
+        for (Map.Entry<Integer, Long> entry : countsByBucket.entrySet()) {
+            pairs.add(entry.getKey() - previousBucket).add(entry.getValue());
+            previousBucket = entry.getKey();
+        }
+        return pairs.build().toArray();
+    }
+
+    @JsonSetter("buckets")
+    void decodeBuckets(long[] pairs) {
+        int bucket = 0;
+        for (int index = 0; index < pairs.length; index += 2) {
+            bucket += (int) pairs[index];
+            countsByBucket.put(bucket, pairs[index + 1]);
+        }
+    }
+
+    @JsonGetter("stageMicros")
+    long[] roundStageMicros() {
+        return Arrays.stream(stageMicros)
+                .map(micros -> new BigDecimal(micros, WRITTEN_STAGE_PRECISION).longValue())
+                .toArray();
     }
 
     void addLatency(int bucket) {

@@ -20,7 +20,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Where the commits of one or more workers spent their time. Only {@link #getSeconds} includes the warm-up. Not thread-safe. */
+/** Where the commits of one or more workers spent their time. Only {@link #getSeconds} includes the commits before and after the window. Not thread-safe. */
 public final class CommitProfile {
     public static final String FILE_SUFFIX = ".profile.json.gz";
 
@@ -37,6 +37,7 @@ public final class CommitProfile {
     @SuppressWarnings("ArrayRecordComponent") // Nothing compares two commits.
     public record Commit(
             int second,
+            boolean isInWindow,
             boolean isToBusiestDatabase,
             String leader,
             long micros,
@@ -74,7 +75,7 @@ public final class CommitProfile {
     public void addCommit(Commit commit) {
         int bucket = commit.micros() < 0 ? CommitGroup.FAILED_BUCKET : CommitGroup.findBucket(commit.micros());
         List<CommitGroup> groups = new ArrayList<>(List.of(getGroup(seconds, commit.second())));
-        if (commit.second() >= 0) {
+        if (commit.isInWindow()) {
             groups.add(getGroup(leaders, commit.leader()));
             groups.add(getGroup(databaseClasses, commit.isToBusiestDatabase() ? "busiest" : "others"));
             groups.add(getGroup(latencyBuckets, bucket));

@@ -7,6 +7,7 @@ import com.google.common.io.Resources;
 import io.varve.bench.load.ClientDriver;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.Traffic;
+import io.varve.bench.load.Window;
 import io.varve.bench.load.Worker;
 import io.varve.bench.load.WorkerGroup;
 import io.varve.localcluster.JavaCommand;
@@ -46,7 +47,7 @@ public final class MachineProcesses {
      * With up to a quarter of the memory, a worker holds the commits of a partition until they time out. Its heap has a fixed size,
      * because touching new pages would stop it for seconds.
      */
-    public JavaCommand createWorkerCommand(LoadSpec load, Path logFile) {
+    public JavaCommand createWorkerCommand(LoadSpec load, Window profiledWindow, Path logFile) {
         long heapMib = Math.max(
                 WorkerGroup.computeHeapMib(load, WorkerGroup.DEFAULT_STALL_SECONDS),
                 Math.min(
@@ -55,7 +56,7 @@ public final class MachineProcesses {
         return new JavaCommand(ClientDriver.class.getName(), logFile)
                 .credentials(getCredentials())
                 .addJvmOptions(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"))
-                .addArguments(List.of(directory.toString()));
+                .addArguments(List.of(directory.toString(), Long.toString(profiledWindow.endMicros())));
     }
 
     public Path getDirectory() {

@@ -12,6 +12,7 @@ import java.util.List;
 /** The latencies and counts of the requests that were scheduled in the measured window. */
 public final class LoadSummary {
     private final Window window;
+    private final long warmUpEndMicros;
     private final int firstQuietIndex;
     private final Latencies commits = new Latencies();
     private final Latencies quietCommits = new Latencies();
@@ -35,6 +36,7 @@ public final class LoadSummary {
 
     public LoadSummary(LoadSpec spec, Window window, List<OperationLog> logs) {
         this.window = window;
+        warmUpEndMicros = spec.window().startMicros();
         firstQuietIndex = new DatabaseDistribution(spec.traffic().databaseCount()).getFirstQuietIndex();
         logs.forEach(log -> log.forEach(this::addOperation));
     }
@@ -93,7 +95,8 @@ public final class LoadSummary {
         }
         Result result = operation.getResult();
         if (!window.contains(operation.getScheduledMicros())) {
-            warmUpErrorCount += result == Result.SUCCEEDED || result == Result.CONFLICT ? 0 : 1;
+            boolean isError = result != Result.SUCCEEDED && result != Result.CONFLICT;
+            warmUpErrorCount += isError && operation.getScheduledMicros() < warmUpEndMicros ? 1 : 0;
             return;
         }
         lateness.recordMicros(operation.getLatenessMicros());

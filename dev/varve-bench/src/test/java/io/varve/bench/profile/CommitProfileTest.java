@@ -28,6 +28,7 @@ class CommitProfileTest {
         for (int count = 0; count < 10; count++) {
             slow.addCommit(createCommit(0, CommitStage.NETWORK, 500_000));
             slow.addCommit(createCommit(-1, CommitStage.CLIENT_QUEUE, 9_000_000));
+            slow.addCommit(createCommit(1, CommitStage.CLIENT_QUEUE, 9_000_000));
         }
 
         fast.addProfile(CommitProfile.readFile(writeProfile(slow)));
@@ -39,13 +40,14 @@ class CommitProfileTest {
                         "{\"stage\":\"store_write\",\"typical_ms\":30.0,\"slowest_percent_ms\":0.0,\"mean_ms\":29.7}",
                         "{\"stage\":\"total\",\"typical_ms\":30.0,\"slowest_percent_ms\":500.0,\"mean_ms\":34.7}");
         assertThat(fast.sumWindow().computeMillis(99.5)).isCloseTo(500, withinPercentage(2.2));
+        assertThat(fast.getSeconds()).containsOnlyKeys(-1, 0, 1);
     }
 
     @Test
     void failedCommitIsInfinitelySlowAndCountedByItsError() {
         CommitProfile profile = new CommitProfile();
         profile.addCommit(createCommit(0, CommitStage.STORE_WRITE, 30_000));
-        profile.addCommit(new CommitProfile.Commit(0, false, "leader", -1, null, List.of("error unanswered")));
+        profile.addCommit(new CommitProfile.Commit(0, true, false, "leader", -1, null, List.of("error unanswered")));
 
         assertThat(profile.sumWindow().toReport().toJson()).contains("\"error_count\":1", "\"p99_ms\":3600000");
         assertThat(profile.toReport().toJson()).contains("{\"event\":\"error unanswered\",\"count\":1}");
@@ -61,6 +63,7 @@ class CommitProfileTest {
                     .toArray();
             profile.addCommit(new CommitProfile.Commit(
                     index / 133 - 30,
+                    index >= 30 * 133,
                     index % 20 == 0,
                     "10.0.1." + random.nextInt(100) + ":7400",
                     LongStream.of(stages).sum(),
@@ -68,7 +71,7 @@ class CommitProfileTest {
                     List.of()));
         }
 
-        assertThat(Files.size(writeProfile(profile))).isLessThan(60_000);
+        assertThat(Files.size(writeProfile(profile))).isLessThan(35_000);
     }
 
     private Path writeProfile(CommitProfile profile) throws IOException {
@@ -77,10 +80,11 @@ class CommitProfileTest {
         return file;
     }
 
+    /** The window is second 0. */
     private static CommitProfile.Commit createCommit(int second, CommitStage onlyStage, long micros) {
         long[] stages = Arrays.stream(CommitStage.values())
                 .mapToLong(stage -> stage == onlyStage ? micros : 0)
                 .toArray();
-        return new CommitProfile.Commit(second, false, "leader", micros, stages, List.of());
+        return new CommitProfile.Commit(second, second == 0, false, "leader", micros, stages, List.of());
     }
 }

@@ -50,6 +50,7 @@ class LoadSummaryTest {
         logCommit(0, 1000, 1800, Result.CONFLICT);
         logCommit(0, 1000, 1010, Result.SUCCEEDED);
         logCommit(0, 2990, 3090, Result.SUCCEEDED);
+        logCommit(0, 3000, 3100, Result.FAILED);
         Report report = summarizeLog().toReport();
         assertThat(report.getNumber("commit_max_ms")).isCloseTo(100, withinPercentage(0.2));
         assertThat(report.getNumber("commits_per_second")).isEqualTo(0.5);
