@@ -3,10 +3,8 @@ package io.varve.bench.profile;
 import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.google.common.primitives.Longs;
 import io.varve.bench.report.Report;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
@@ -30,8 +28,7 @@ public final class CommitGroup {
 
     private static final int NAMED_STAGE_COUNT = 4;
 
-    /** Keeps a profile small. The error of a sum is at most 0.5%. */
-    private static final MathContext WRITTEN_STAGE_PRECISION = new MathContext(3, RoundingMode.HALF_EVEN);
+    private static final long MAX_STAGE_UNIT_COUNT = 1000;
 
     private final NavigableMap<Integer, Long> countsByBucket = new TreeMap<>();
 
@@ -70,11 +67,18 @@ public final class CommitGroup {
         }
     }
 
-    @JsonGetter("stageMicros")
-    long[] roundStageMicros() {
-        return Arrays.stream(stageMicros)
-                .map(micros -> new BigDecimal(micros, WRITTEN_STAGE_PRECISION).longValue())
-                .toArray();
+    /** Returns a copy whose sums are rounded to the third digit of the largest, which is enough to name the longest stages. */
+    CommitGroup roundStages() {
+        long maxMicros = Longs.max(stageMicros);
+        long unitMicros = 1;
+        while (maxMicros / unitMicros >= MAX_STAGE_UNIT_COUNT) {
+            unitMicros *= 10;
+        }
+        CommitGroup copy = new CommitGroup().addGroup(this);
+        for (int index = 0; index < stageMicros.length; index++) {
+            copy.stageMicros[index] = Math.round((double) stageMicros[index] / unitMicros) * unitMicros;
+        }
+        return copy;
     }
 
     void addLatency(int bucket) {

@@ -63,11 +63,15 @@ public final class CommitProfile {
         }
     }
 
-    /** Replaces {@code file} atomically. */
+    /** Replaces {@code file} atomically. Exact stages of each second and leader would be half of its size. */
     public void writeFile(Path file) throws IOException {
+        CommitProfile rounded = new CommitProfile();
+        rounded.addProfile(this);
+        rounded.seconds.replaceAll((second, group) -> group.roundStages());
+        rounded.leaders.replaceAll((leader, group) -> group.roundStages());
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(temporaryFile))) {
-            JSON.writeValue(output, this);
+            JSON.writeValue(output, rounded);
         }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }

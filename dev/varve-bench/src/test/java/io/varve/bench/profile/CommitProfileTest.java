@@ -41,6 +41,8 @@ class CommitProfileTest {
                         "{\"stage\":\"total\",\"typical_ms\":30.0,\"slowest_percent_ms\":500.0,\"mean_ms\":34.7}");
         assertThat(fast.sumWindow().computeMillis(99.5)).isCloseTo(500, withinPercentage(2.2));
         assertThat(fast.getSeconds()).containsOnlyKeys(-1, 0, 1);
+        assertThat(fast.getSeconds().get(1).toReport().getText("longest_stages_mean_ms"))
+                .startsWith("client_queue 9000,");
     }
 
     @Test
@@ -71,7 +73,9 @@ class CommitProfileTest {
                     List.of()));
         }
 
-        assertThat(Files.size(writeProfile(profile))).isLessThan(35_000);
+        assertThat(Files.size(writeProfile(profile))).isLessThan(30_000);
+        assertThat(CommitProfile.readFile(writeProfile(profile)).toReport().toJson())
+                .isEqualTo(profile.toReport().toJson());
     }
 
     private Path writeProfile(CommitProfile profile) throws IOException {
