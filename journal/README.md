@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Tolerating one wrong clock](clocks.md)
 - [Why offsets are part of a version](consumer-offsets.md)
 - [Restore by lineage, and expiry without reference counts](restore-and-expiry.md)
+- [Restoring single tables](table-restore.md)
 - [Erasing expired values](erasure.md)
 - [Bounded repacking](bounded-repacking.md)
 - [Usage and policies](policies.md)

@@ -277,6 +277,30 @@ def test_history_and_tags_with_asyncio(database: varve.Database, cluster: LocalC
         database.delete_tag("loaded")
 
 
+def test_restore_of_a_table_keeps_the_others(database: varve.Database, cluster: LocalCluster) -> None:
+    for value in (1, 2):
+        for name in ("orders", "payments"):
+            database.get_table(name).append({"id": [value]})
+    for name in ("orders/0", "payments/0"):
+        cluster.run_command("offset", "set", database.name, name, "7")
+    with pytest.raises(varve.OffsetConflictError, match="'orders/0', 'payments/0'"):
+        database.restore(2, tables=["orders"])
+    with pytest.raises(varve.InvalidRequestError, match="names no table"):
+        database.restore(2, tables=[])
+    with pytest.raises(TypeError, match="not a str"):
+        database.restore(2, tables="orders")
+    with pytest.raises(ValueError, match="require tables"):
+        database.restore(2, keep_offsets=["*"])
+
+    database.restore(2, tables=["orders"], restore_offsets=["orders/*"], keep_offsets=["*"])
+
+    query = "SELECT (SELECT sum(id) FROM orders)::INT AS orders, (SELECT sum(id) FROM payments)::INT AS payments"
+    assert database.sql(query).to_arrow().to_pylist() == [{"orders": 1, "payments": 3}]
+    assert (database.get_offset("orders/0"), database.get_offset("payments/0")) == (0, 7)
+    [entry] = database.list_history(min_version=7)
+    assert (entry.tables, entry.restored_version) == (("orders",), 2)
+
+
 def test_thread_works_after_the_main_thread_has_ended(database: varve.Database, cluster: LocalCluster) -> None:
     database.get_table("t").append(create_large_rows(range(1000)))
     program = f"""

@@ -280,7 +280,8 @@ class Append(TableJob):
                 version = manifest.version
                 deltas = (delta for delta in manifest.tables if delta.table == self._table)
                 is_emptied = any(delta.dropped or delta.truncated for delta in deltas)
-                if is_emptied or manifest.HasField("restored_version"):
+                is_covered = not manifest.restored_tables or self._table in manifest.restored_tables
+                if is_emptied or (manifest.HasField("restored_version") and is_covered):
                     return True
             if not manifests:
                 lacks_versions = True

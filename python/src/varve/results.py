@@ -55,7 +55,7 @@ class VersionInfo:
     request_id: str
     idempotency_key: str | None
     tables: tuple[str, ...]
-    """The tables that the version changed. A restore names none."""
+    """The tables that the version changed. A restore of the whole database names none."""
     restored_version: int | None
 
     @classmethod
@@ -66,7 +66,7 @@ class VersionInfo:
             manifest.message,
             manifest.request_id,
             manifest.idempotency_key or None,
-            tuple(delta.table for delta in manifest.tables),
+            tuple(delta.table for delta in manifest.tables) or tuple(manifest.restored_tables),
             manifest.restored_version if manifest.HasField("restored_version") else None,
         )
 

@@ -13,7 +13,7 @@ from varve.aio.snapshot import Snapshot, read_offset
 from varve.aio.table import Table
 from varve.results import CommitResult, HoldInfo, TagInfo, VersionInfo, convert_time
 from varve.rows import Rows
-from varve.v1.history_pb2 import CreateTag, DeleteHold, DeleteTag, ListHolds, ListTags, Restore, SetHold
+from varve.v1.history_pb2 import CreateTag, DeleteHold, DeleteTag, ListHolds, ListTags, Restore, SetHold, TableRestore
 from varve.v1.read_pb2 import GetSnapshot, ListHistory
 from varve.v1.service_pb2 import GetOutcome, Request, Resolve
 
@@ -119,15 +119,33 @@ class Database:
         self,
         version: int,
         *,
+        tables: Sequence[str] | None = None,
+        restore_offsets: Sequence[str] = (),
+        keep_offsets: Sequence[str] = (),
         expected_version: int | None = None,
         idempotency_key: str | None = None,
         request_id: str | None = None,
         message: str = "",
         timeout: float | None = None,
     ) -> CommitResult:
-        """Commits a new version with the content of `version`, if the latest one is `expected_version`."""
+        """Commits a new version with the content of `version`, if the latest one is `expected_version`.
+
+        With `tables`, it restores only those. It then raises `OffsetConflictError` if an offset differs from `version`,
+        unless `restore_offsets` or `keep_offsets` has its name, or a prefix of it followed by `*`.
+        """
+        if any(isinstance(names, str) for names in (tables, restore_offsets, keep_offsets)):
+            raise TypeError("tables, restore_offsets and keep_offsets take a list of names, not a str")
+        restore = Restore(expected_version=expected_version, message=message)
+        if tables is not None:
+            restore.tables.CopyFrom(
+                TableRestore(version=version, names=tables, restored_offsets=restore_offsets, kept_offsets=keep_offsets)
+            )
+        elif restore_offsets or keep_offsets:
+            raise ValueError("restore_offsets and keep_offsets require tables")
+        else:
+            restore.version = version
         job = self._runner.create_job(self.name, idempotency_key, request_id, timeout)
-        request = Request(restore=Restore(version=version, expected_version=expected_version, message=message))
+        request = Request(restore=restore)
         return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
 
     async def get_outcome(self, *, idempotency_key: str | None = None, request_id: str | None = None) -> Outcome:

@@ -86,14 +86,28 @@ class HoldDescriptor(_message.Message):
     def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., remaining_ms: _Optional[int] = ...) -> None: ...
 
 class Restore(_message.Message):
-    __slots__ = ("version", "expected_version", "message")
+    __slots__ = ("version", "expected_version", "message", "tables")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_VERSION_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
     version: int
     expected_version: int
     message: str
-    def __init__(self, version: _Optional[int] = ..., expected_version: _Optional[int] = ..., message: _Optional[str] = ...) -> None: ...
+    tables: TableRestore
+    def __init__(self, version: _Optional[int] = ..., expected_version: _Optional[int] = ..., message: _Optional[str] = ..., tables: _Optional[_Union[TableRestore, _Mapping]] = ...) -> None: ...
+
+class TableRestore(_message.Message):
+    __slots__ = ("version", "names", "restored_offsets", "kept_offsets")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    NAMES_FIELD_NUMBER: _ClassVar[int]
+    RESTORED_OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    KEPT_OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    names: _containers.RepeatedScalarFieldContainer[str]
+    restored_offsets: _containers.RepeatedScalarFieldContainer[str]
+    kept_offsets: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, version: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., restored_offsets: _Optional[_Iterable[str]] = ..., kept_offsets: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Watch(_message.Message):
     __slots__ = ("after_version", "wait_ms")

@@ -167,7 +167,7 @@ class HistoryPage(_message.Message):
     def __init__(self, manifests: _Optional[_Iterable[_Union[Manifest, _Mapping]]] = ..., has_more: bool = ...) -> None: ...
 
 class Manifest(_message.Message):
-    __slots__ = ("version", "commit_time_ms", "request_id", "idempotency_key", "message", "tables", "log_position", "restored_version", "max_commit_time_ms")
+    __slots__ = ("version", "commit_time_ms", "request_id", "idempotency_key", "message", "tables", "log_position", "restored_version", "restored_tables", "max_commit_time_ms")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
@@ -176,6 +176,7 @@ class Manifest(_message.Message):
     TABLES_FIELD_NUMBER: _ClassVar[int]
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     RESTORED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    RESTORED_TABLES_FIELD_NUMBER: _ClassVar[int]
     MAX_COMMIT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     version: int
     commit_time_ms: int
@@ -185,8 +186,9 @@ class Manifest(_message.Message):
     tables: _containers.RepeatedCompositeFieldContainer[TableDelta]
     log_position: int
     restored_version: int
+    restored_tables: _containers.RepeatedScalarFieldContainer[str]
     max_commit_time_ms: int
-    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., message: _Optional[str] = ..., tables: _Optional[_Iterable[_Union[TableDelta, _Mapping]]] = ..., log_position: _Optional[int] = ..., restored_version: _Optional[int] = ..., max_commit_time_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., message: _Optional[str] = ..., tables: _Optional[_Iterable[_Union[TableDelta, _Mapping]]] = ..., log_position: _Optional[int] = ..., restored_version: _Optional[int] = ..., restored_tables: _Optional[_Iterable[str]] = ..., max_commit_time_ms: _Optional[int] = ...) -> None: ...
 
 class TableDelta(_message.Message):
     __slots__ = ("table", "first_block_id", "added_block_count", "removed_block_ids", "created", "truncated", "dropped", "metadata_changed", "inserted_block_count", "marked_block_ids", "marked_row_count", "rows_unchanged", "deleted_rows")

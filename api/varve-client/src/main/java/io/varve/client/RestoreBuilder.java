@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TableRestore;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,12 +15,38 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RestoreBuilder {
     private final Database database;
+    private final long sourceVersion;
     private final Request.Builder request = Request.newBuilder();
     private boolean isStarted;
 
     RestoreBuilder(Database database, long version) {
         this.database = database;
+        sourceVersion = version;
         request.getRestoreBuilder().setVersion(version);
+    }
+
+    /**
+     * Restores only {@code tables}, and drops those of them that the version lacks. Other tables keep their rows. The restore then throws
+     * {@link OffsetConflictException} if an offset differs from that version, and neither {@link #restoreOffset} nor {@link #keepOffset} names it.
+     */
+    public RestoreBuilder onlyTables(Collection<String> tables) {
+        getTableRestore().clearNames().addAllNames(tables);
+        return this;
+    }
+
+    /**
+     * With {@link #onlyTables}, also restores the offsets that match {@code pattern}: a name, or a prefix followed by {@code *}. If several
+     * patterns match an offset, its name or else the longest prefix decides.
+     */
+    public RestoreBuilder restoreOffset(String pattern) {
+        getTableRestore().addRestoredOffsets(pattern);
+        return this;
+    }
+
+    /** With {@link #onlyTables}, leaves the offsets that match {@code pattern} at their latest values. See {@link #restoreOffset}. */
+    public RestoreBuilder keepOffset(String pattern) {
+        getTableRestore().addKeptOffsets(pattern);
+        return this;
     }
 
     /** Refuses the restore unless the database is exactly at {@code version}. */
@@ -52,6 +80,10 @@ public final class RestoreBuilder {
 
     public CompletableFuture<CommitResult> commitAsync() {
         return startCommit().toFuture();
+    }
+
+    private TableRestore.Builder getTableRestore() {
+        return request.getRestoreBuilder().clearVersion().getTablesBuilder().setVersion(sourceVersion);
     }
 
     private Call<CommitResult> startCommit() {

@@ -68,7 +68,7 @@ public final class Snapshot {
                 .map(Instant::ofEpochMilli);
     }
 
-    /** Returns the version of the last restore, if this snapshot was read as the latest one. It is 0 without a restore. */
+    /** Returns the version of the last restore of the database or a table, if this snapshot was read as the latest one. It is 0 without a restore. */
     public long getRestoreVersion() {
         return descriptor.getRestoreVersion();
     }

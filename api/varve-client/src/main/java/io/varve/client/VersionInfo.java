@@ -12,7 +12,8 @@ import java.util.OptionalLong;
 /**
  * One version, as its difference from the previous one. Strings that the commit did not set are empty.
  *
- * @param restoredVersion for a restore, which lists no changes, the version whose content replaced all tables
+ * @param restoredVersion for a restore, which lists no changes, the version whose content replaced the tables
+ * @param restoredTables the tables that a restore was limited to; empty if it restored the whole database
  */
 public record VersionInfo(
         long version,
@@ -21,7 +22,25 @@ public record VersionInfo(
         String idempotencyKey,
         String message,
         List<Change> changes,
-        OptionalLong restoredVersion) {
+        OptionalLong restoredVersion,
+        List<String> restoredTables) {
+    /** Describes a commit, or a restore of the whole database. */
+    public VersionInfo(
+            long version,
+            Instant commitTime,
+            String requestId,
+            String idempotencyKey,
+            String message,
+            List<Change> changes,
+            OptionalLong restoredVersion) {
+        this(version, commitTime, requestId, idempotencyKey, message, changes, restoredVersion, List.of());
+    }
+
+    /** Returns whether this version restored {@code table}, by name or with the whole database. */
+    public boolean restoresTable(String table) {
+        return restoredVersion.isPresent() && (restoredTables.isEmpty() || restoredTables.contains(table));
+    }
+
     /**
      * The change to one table. Added blocks have consecutive ids from {@code firstBlockId}.
      *
@@ -120,6 +139,7 @@ public record VersionInfo(
                 manifest.getIdempotencyKey(),
                 manifest.getMessage(),
                 manifest.getTablesList().stream().map(Change::fromDelta).toList(),
-                manifest.hasRestoredVersion() ? OptionalLong.of(manifest.getRestoredVersion()) : OptionalLong.empty());
+                manifest.hasRestoredVersion() ? OptionalLong.of(manifest.getRestoredVersion()) : OptionalLong.empty(),
+                List.copyOf(manifest.getRestoredTablesList()));
     }
 }

@@ -79,8 +79,8 @@ final class RowSelector {
     }
 
     private void recordVersion(VersionInfo version) {
-        if (version.restoredVersion().isPresent()) {
-            throw describeConflict(version.version(), "restored the database");
+        if (version.restoresTable(edit.getName())) {
+            throw describeConflict(version.version(), TableChanges.describeRestore(version));
         }
         for (VersionInfo.Change change : version.changes()) {
             if (change.table().equals(edit.getName())

@@ -149,6 +149,10 @@ public final class TableChanges implements Iterable<ChangedRows> {
                 .iterator();
     }
 
+    static String describeRestore(VersionInfo restore) {
+        return restore.restoredTables().isEmpty() ? "restored the database" : "restored the table";
+    }
+
     /** A feed fails on an expired version or a dropped database, which a listing would omit. */
     private static Map<Long, VersionInfo.Change> readHistory(
             Database database, String table, long fromVersion, long toVersion) {
@@ -156,11 +160,11 @@ public final class TableChanges implements Iterable<ChangedRows> {
         ChangeFeed feed = database.watch(fromVersion);
         for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < toVersion; ) {
             VersionInfo version = versions.next();
-            if (version.restoredVersion().isPresent()) {
+            if (version.restoresTable(table)) {
                 throw new TableResetException(
                         table,
                         version.version(),
-                        "restored the database to version "
+                        describeRestore(version) + " to version "
                                 + version.restoredVersion().getAsLong());
             }
             for (VersionInfo.Change change : version.changes()) {

@@ -276,7 +276,7 @@ final class TableEdit {
             ChangeFeed feed = database.watch(previous.getVersion());
             for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < latest.getVersion(); ) {
                 VersionInfo version = versions.next();
-                if (version.restoredVersion().isPresent()
+                if (version.restoresTable(name)
                         || version.changes().stream()
                                 .anyMatch(change -> (change.dropped() || change.truncated())
                                         && change.table().equals(name))) {

@@ -13,6 +13,7 @@ import com.google.common.collect.Multisets;
 import com.google.common.collect.PeekingIterator;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
+import io.varve.client.RestoreBuilder;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionExpiredException;
@@ -82,6 +83,8 @@ class TableModelTest {
         APPLY_MARKS,
         SORT,
         RESTORE,
+        RESTORE_TABLE,
+        RESTORE_OTHER_TABLE,
         CHANGE_SCHEMA,
         EXPIRE
     }
@@ -188,8 +191,12 @@ class TableModelTest {
                     .as("the winner, after %s failed with %s", loser, e)
                     .isIn(
                             loser == Operation.DELETE
-                                    ? List.of(Operation.RESTORE, Operation.CHANGE_SCHEMA, Operation.EXPIRE)
-                                    : List.of(Operation.RESTORE, Operation.CHANGE_SCHEMA));
+                                    ? List.of(
+                                            Operation.RESTORE,
+                                            Operation.RESTORE_TABLE,
+                                            Operation.CHANGE_SCHEMA,
+                                            Operation.EXPIRE)
+                                    : List.of(Operation.RESTORE, Operation.RESTORE_TABLE, Operation.CHANGE_SCHEMA));
             assertThat(database.getSnapshot().getVersion())
                     .as("the version after a failure")
                     .isEqualTo(retainedVersions.last());
@@ -210,11 +217,25 @@ class TableModelTest {
             case COMPACT -> recordCompaction(getTable().compactBlocks(WriteOptions.DEFAULT));
             case APPLY_MARKS -> recordCompaction(MarkedRows.removeRows(database, List.of("t"), WriteOptions.DEFAULT));
             case SORT -> recordCompaction(getTable().sortRows(List.of("sequence", "id"), WriteOptions.DEFAULT));
-            case RESTORE -> {
+            case RESTORE, RESTORE_TABLE -> {
                 long source = drawRetainedVersion();
                 model.execute("CREATE OR REPLACE TABLE t AS FROM v%d", source);
                 restoreVersions.add(retainedVersions.last() + 1);
-                recordVersion(database.newRestore(source).commit().version());
+                RestoreBuilder restore = database.newRestore(source);
+                if (operation == Operation.RESTORE_TABLE) {
+                    restore.onlyTables(List.of("t"));
+                }
+                recordVersion(restore.commit().version());
+            }
+            case RESTORE_OTHER_TABLE -> {
+                recordVersion(database.newCommit()
+                        .addBlock("other", new byte[1])
+                        .commit()
+                        .version());
+                recordVersion(database.newRestore(drawRetainedVersion())
+                        .onlyTables(List.of("other"))
+                        .commit()
+                        .version());
             }
             case CHANGE_SCHEMA -> changeSchema();
             case EXPIRE -> expireVersions();

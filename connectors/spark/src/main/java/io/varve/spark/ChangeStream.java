@@ -164,7 +164,7 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
     }
 
     private boolean changesTable(VersionInfo version) {
-        return version.restoredVersion().isPresent()
+        return version.restoresTable(table.options().table())
                 || version.changes().stream()
                         .anyMatch(
                                 change -> change.table().equals(table.options().table()) && !change.rowsUnchanged());

@@ -39,6 +39,9 @@ public final class Limits {
     public static final int MAX_TABLES_PER_COMMIT = 1000;
     public static final int MAX_OFFSETS_PER_COMMIT = 1000;
 
+    /** The leader matches each offset of the database against all of them. */
+    public static final int MAX_OFFSET_PATTERNS_PER_RESTORE = 100;
+
     /** Applies to database names, table names and idempotency keys, in UTF-8. */
     public static final int MAX_JOB_RESULT_VALUES = 8;
 

@@ -18,6 +18,7 @@ import io.varve.protocol.v1.Restore;
 import io.varve.protocol.v1.SetHold;
 import io.varve.protocol.v1.SetPolicy;
 import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.TableRestore;
 import io.varve.protocol.v1.TablesUnchanged;
 import java.util.HashSet;
 import java.util.List;
@@ -244,8 +245,30 @@ public final class RequestValidator {
     }
 
     private static void validateRestore(Restore restore) {
-        checkArgument(restore.hasVersion(), "restore has no version");
+        if (restore.hasTables()) {
+            checkArgument(!restore.hasVersion(), "restore has both version and tables");
+            validateTableRestore(restore.getTables());
+        } else {
+            checkArgument(restore.hasVersion(), "restore has no version");
+        }
         checkLimit("Message size in bytes", Utf8.encodedLength(restore.getMessage()), Limits.MAX_MESSAGE_BYTES);
+    }
+
+    private static void validateTableRestore(TableRestore restore) {
+        checkArgument(restore.hasVersion(), "restore.tables has no version");
+        checkArgument(restore.getNamesCount() > 0, "The restore names no table");
+        checkLimit("Restored table count", restore.getNamesCount(), Limits.MAX_TABLES_PER_COMMIT);
+        restore.getNamesList().forEach(table -> validateName("Table name", table));
+        checkLimit(
+                "Offset pattern count",
+                restore.getRestoredOffsetsCount() + restore.getKeptOffsetsCount(),
+                Limits.MAX_OFFSET_PATTERNS_PER_RESTORE);
+        restore.getKeptOffsetsList().forEach(pattern -> validateName("Offset name", pattern));
+        for (String pattern : restore.getRestoredOffsetsList()) {
+            validateName("Offset name", pattern);
+            checkArgument(
+                    !restore.getKeptOffsetsList().contains(pattern), "Offset '%s' is both restored and kept", pattern);
+        }
     }
 
     private static void validateCommit(Commit commit) {

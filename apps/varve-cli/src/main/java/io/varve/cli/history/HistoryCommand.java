@@ -41,7 +41,13 @@ public final class HistoryCommand extends ReadCommand {
         return new Fields()
                 .add("version", version.version())
                 .add("commit_time", version.commitTime())
-                .add("tables", changes.stream().map(VersionInfo.Change::table).toList())
+                .add(
+                        "tables",
+                        changes.isEmpty()
+                                ? version.restoredTables()
+                                : changes.stream()
+                                        .map(VersionInfo.Change::table)
+                                        .toList())
                 .add(
                         "added_blocks",
                         changes.stream()

@@ -56,7 +56,8 @@ public final class Blocks {
         BlockPage.Builder page =
                 BlockPage.newBuilder().setTable(Tables.describeTable(view, list.getTable(), tableKey, definition));
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
-        long resetVersion = Math.max(database.getFirstVersion(), database.getRestoreVersion());
+        long resetVersion =
+                Math.max(database.getFirstVersion(), Lineage.findLastRestoreVersion(view, tableKey, database));
         if (resetVersion <= list.getVersion()) {
             page.setTableGeneration(ByteString.copyFromUtf8(Joiner.on(':')
                     .join(
@@ -234,7 +235,7 @@ public final class Blocks {
             Query query, String database, String table, long version, Consumer<Lineage> blockRead) {
         IndexView view = query.getView();
         byte[] tableKey = Tables.encodeTableKey(database, table);
-        Lineage lineage = Lineage.load(view, database, version);
+        Lineage lineage = Lineage.load(view, database, version).forTable(tableKey);
         view.prefetch(
                 () -> Versions.getHeader(query, database, version),
                 () -> Tables.findDefinition(view, tableKey, lineage),

@@ -166,7 +166,8 @@ public enum DatabaseFamily {
         ByteString exportValue(IndexView view, byte[] key, ByteString value) {
             return null;
         }
-    };
+    },
+    TABLE_RESTORES(Family.TABLE_RESTORES, Removal.DELETED);
 
     /** What happens to an entry that no retained version needs. */
     private enum Removal {

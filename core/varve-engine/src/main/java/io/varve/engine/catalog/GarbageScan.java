@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.DeletionVectorRecord;
+import io.varve.engine.format.RestoreEntry;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -44,6 +46,9 @@ final class GarbageScan {
     /** Decoding this many rows of a deletion vector costs about as much as one entry. */
     private static final int VECTOR_ROWS_PER_WORK = 128;
 
+    /** In place of a table's name, selects the lineage of the database. No table has this name. */
+    private static final String NO_TABLE = "";
+
     /** The shortest distance in block ids that a scan tries to skip below a restore. */
     private static final int MIN_STRIDE_IDS = 4;
 
@@ -66,7 +71,7 @@ final class GarbageScan {
     private final byte[] databaseKey;
     private final DatabaseEntry database;
     private final Retention retention;
-    private @Nullable NavigableSet<Long> restoreVersions;
+    private final Map<String, NavigableSet<Long>> restoreVersionsByTable = new HashMap<>();
     private final Map<Long, Lineage> lineages = new HashMap<>();
     private final Map<NameVersion, Optional<TableDefinition>> definitions = new HashMap<>();
     private final Map<NameVersion, Long> offsetVersions = new HashMap<>();
@@ -193,7 +198,7 @@ final class GarbageScan {
      * a truncation or drop that hid them would hide {@code block} too.
      */
     private byte @Nullable [] skipLiveBlocks(byte[] key, LocatedBlock block) {
-        Lineage lineage = getLineage(database.getVersion());
+        Lineage lineage = getLineage(decodeTable(key), database.getVersion());
         if (!containsBlock(lineage, key, block)) {
             return null;
         }
@@ -228,8 +233,13 @@ final class GarbageScan {
         return Arrays.copyOf(key, key.length - Long.BYTES);
     }
 
-    private Lineage getLineage(long version) {
-        return lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key));
+    private String decodeTable(byte[] key) {
+        return Keys.decodeName(key, databaseKey.length);
+    }
+
+    private Lineage getLineage(String table, long version) {
+        Lineage lineage = lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key));
+        return table.equals(NO_TABLE) ? lineage : lineage.forTable(Keys.append(databaseKey, table));
     }
 
     /** Returns the locations that {@code entries} reference. The entries of an unfinished commit are not references. */
@@ -270,7 +280,7 @@ final class GarbageScan {
         Manifest manifest = Versions.MANIFESTS.parseValue(entry.value());
         Manifest.Builder redacted = manifest.toBuilder();
         if (!retention.isRetained(version)) {
-            redacted.clearMessage().clearTables();
+            redacted.clearMessage().clearTables().clearRestoredTables();
         } else if (ErasureMigration.quotesPredicate(view, manifest)) {
             redacted.setMessage(ErasureMigration.REDACTED_MESSAGE);
         }
@@ -280,12 +290,14 @@ final class GarbageScan {
     boolean isBlockNeeded(byte[] key, LocatedBlock block) {
         return !isCommitted(block)
                 || isInRetainedVersion(
-                        block.getBlock().getAddedVersion(), lineage -> containsBlock(lineage, key, block));
+                        decodeTable(key),
+                        block.getBlock().getAddedVersion(),
+                        lineage -> containsBlock(lineage, key, block));
     }
 
     private boolean containsBlock(Lineage lineage, byte[] key, LocatedBlock block) {
         return lineage.containsBlock(block)
-                && findDefinition(Keys.decodeName(key, databaseKey.length), lineage)
+                && findDefinition(decodeTable(key), lineage)
                         // Release 0.3.0 accepted staged blocks in the commit that dropped their table.
                         .filter(definition -> !definition.getDropped()
                                 && definition.getFirstBlockId()
@@ -302,6 +314,7 @@ final class GarbageScan {
         LocatedBlock block = Blocks.findBlock(view, blockKey);
         return block != null
                 && isInRetainedVersion(
+                        decodeTable(key),
                         version,
                         lineage -> containsBlock(lineage, blockKey, block)
                                 && usesEntry(DeletionVectors.findEntry(view, blockKey, lineage), version));
@@ -322,7 +335,7 @@ final class GarbageScan {
         }
         long addedVersion = block.getBlock().getAddedVersion();
         List<Set<Integer>> vectors = new ArrayList<>();
-        boolean hasUnmarkedVersion = isInRetainedVersion(addedVersion, lineage -> {
+        boolean hasUnmarkedVersion = isInRetainedVersion(decodeTable(blockKey), addedVersion, lineage -> {
             if (!containsBlock(lineage, blockKey, block)) {
                 return false;
             }
@@ -348,6 +361,7 @@ final class GarbageScan {
         String table = Keys.decodeName(key, databaseKey.length);
         long version = Versions.decodeVersion(key);
         return isInRetainedVersion(
+                table,
                 version,
                 lineage -> findDefinition(table, lineage)
                         .filter(definition ->
@@ -359,6 +373,7 @@ final class GarbageScan {
         String offset = Keys.decodeName(offsetKey, databaseKey.length);
         return retention.isRetained(version)
                 || isInRetainedVersion(
+                        NO_TABLE,
                         version,
                         lineage -> version
                                 == offsetVersions.computeIfAbsent(
@@ -370,38 +385,48 @@ final class GarbageScan {
      * Only a restore brings an entry back, so it suffices to test the first retained version after it was written and
      * after each restore.
      */
-    private boolean isInRetainedVersion(long writtenVersion, Predicate<Lineage> isInVersion) {
+    private boolean isInRetainedVersion(String table, long writtenVersion, Predicate<Lineage> isInVersion) {
         Long version = retention.findCeiling(writtenVersion);
         while (version != null) {
-            Lineage lineage = getLineage(version);
+            Lineage lineage = getLineage(table, version);
             int knownSpanCount = lineage.getKnownSpanCount();
             boolean isFound = isInVersion.test(lineage);
             workCount += 1 + SPAN_WORK_COUNT * (lineage.getKnownSpanCount() - knownSpanCount);
             if (isFound) {
                 return true;
             }
-            Long nextRestore = getRestoreVersions().higher(version);
+            Long nextRestore = findNextRestore(table, version);
             version = nextRestore == null ? null : retention.findCeiling(nextRestore);
         }
         return false;
     }
 
-    /** Omits retained restores that equal an earlier retained version or another retained restore. */
-    private NavigableSet<Long> getRestoreVersions() {
-        if (restoreVersions == null) {
+    private @Nullable Long findNextRestore(String table, long version) {
+        Long ofDatabase = getRestoreVersions(NO_TABLE).higher(version);
+        Long ofTable = database.getTableRestoreVersion() == 0
+                ? null
+                : getRestoreVersions(table).higher(version);
+        return ofTable == null || (ofDatabase != null && ofDatabase < ofTable) ? ofDatabase : ofTable;
+    }
+
+    /** Returns the restores that name {@code table}. Omits retained ones that equal an earlier retained version or another retained restore. */
+    private NavigableSet<Long> getRestoreVersions(String table) {
+        return restoreVersionsByTable.computeIfAbsent(table, unused -> {
             NavigableSet<Long> versions = new TreeSet<>();
             Set<Long> sources = new HashSet<>();
             long horizon = Retention.getHorizon(database);
-            Lineage.scanRestores(view, name, database).forEachRemaining(restore -> {
+            Iterator<RestoreEntry> restores = table.equals(NO_TABLE)
+                    ? Lineage.scanRestores(view, name, database)
+                    : Lineage.scanTableRestores(view, Keys.append(databaseKey, table), database, database.getVersion());
+            restores.forEachRemaining(restore -> {
                 if (restore.getVersion() < horizon) {
                     versions.add(requireNonNull(retention.findCeiling(restore.getVersion())));
                 } else if (restore.getSourceVersion() < horizon && sources.add(restore.getSourceVersion())) {
                     versions.add(restore.getVersion());
                 }
             });
-            restoreVersions = versions;
-        }
-        return restoreVersions;
+            return versions;
+        });
     }
 
     private Optional<TableDefinition> findDefinition(String table, Lineage lineage) {

@@ -70,7 +70,8 @@ final class Insertions {
     private static boolean mayConflict(IndexView view, DatabaseEntry database, byte[] tableKey, NoInsertion condition) {
         long sinceVersion = condition.getSinceVersion();
         // The entry of an expired version may be gone.
-        if (sinceVersion < Math.max(database.getRestoreVersion(), database.getFirstVersion())
+        if (sinceVersion
+                        < Math.max(Lineage.findLastRestoreVersion(view, tableKey, database), database.getFirstVersion())
                 || sinceVersion < Retention.getHorizon(database) - 1
                 || sinceVersion > database.getVersion()) {
             return true;

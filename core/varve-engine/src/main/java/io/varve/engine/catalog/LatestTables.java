@@ -24,9 +24,9 @@ public final class LatestTables {
         if (database == null || database.getDropped()) {
             return ByteString.EMPTY;
         }
-        Lineage lineage = Lineage.load(view, name, database.getVersion());
-        TableDefinition definition =
-                Tables.findDefinition(view, Tables.encodeTableKey(name, decodeTable(key)), lineage);
+        byte[] tableKey = Tables.encodeTableKey(name, decodeTable(key));
+        Lineage lineage = Lineage.load(view, name, database.getVersion()).forTable(tableKey);
+        TableDefinition definition = Tables.findDefinition(view, tableKey, lineage);
         return definition != null
                         && (block == null
                                 || (block.getBlock().getId() >= definition.getFirstBlockId()

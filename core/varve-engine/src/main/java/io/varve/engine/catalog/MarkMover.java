@@ -49,7 +49,11 @@ final class MarkMover {
         if (change.getMovesCount() == 0) {
             return change;
         }
-        Blocks.prefetchBlocks(view, tableKey, lineage, Lists.transform(change.getMovesList(), RowMove::getBlockId));
+        Blocks.prefetchBlocks(
+                view,
+                tableKey,
+                lineage.forTable(tableKey),
+                Lists.transform(change.getMovesList(), RowMove::getBlockId));
         long[] ends = new long[change.getCopyRowCountsCount()];
         Arrays.setAll(ends, copy -> (copy == 0 ? 0 : ends[copy - 1]) + change.getCopyRowCounts(copy));
         int firstCopyIndex = change.getStagedBlockCount() + change.getAddedBlocksCount() - ends.length;
@@ -84,7 +88,8 @@ final class MarkMover {
     }
 
     private List<Integer> findLateMarks(TableChange change, byte[] tableKey, RowMove move) {
-        List<Integer> rows = DeletionVectors.findVector(view, Keys.append(tableKey, move.getBlockId()), lineage)
+        List<Integer> rows = DeletionVectors.findVector(
+                        view, Keys.append(tableKey, move.getBlockId()), lineage.forTable(tableKey))
                 .getRowsList();
         vectorRowCount += rows.size();
         if (vectorRowCount > Limits.MAX_MOVE_ENTRIES_PER_COMMIT) {

@@ -68,11 +68,11 @@ public final class Offsets {
                 query,
                 Family.OFFSETS,
                 Arrays.compareUnsigned(prefixKey, afterKey) > 0 ? prefixKey : afterKey,
-                Bytes.concat(prefixKey, Keys.getNamesEnd()),
+                encodePrefixEnd(name, list.getPrefix()),
                 list.getLimit());
         OffsetPage.Builder page = OffsetPage.newBuilder().setVersion(version);
         Lineage lineage = Lineage.load(query.getView(), name, version);
-        VersionedEntries.scanEntries(scan, VALUES, databaseKey, lineage, (offset, entry) -> {
+        VersionedEntries.scanEntries(scan, VALUES, databaseKey, offsetKey -> lineage, (offset, entry) -> {
             if (entry.getValue() != 0) {
                 OffsetDescriptor.Builder descriptor = OffsetDescriptor.newBuilder()
                         .setName(offset)
@@ -90,6 +90,16 @@ public final class Offsets {
     static long findChangedVersion(IndexView view, String name, String offset, Lineage lineage) {
         OffsetEntry entry = VersionedEntries.findEntry(view, VALUES, encodeOffsetKey(name, offset), lineage);
         return entry == null ? -1 : entry.getVersion();
+    }
+
+    static long readValue(IndexView view, String name, String offset, Lineage lineage) {
+        OffsetEntry entry = VersionedEntries.findEntry(view, VALUES, encodeOffsetKey(name, offset), lineage);
+        return entry == null ? 0 : entry.getValue();
+    }
+
+    /** Returns a key above those of all offsets whose names start with {@code prefix}. */
+    static byte[] encodePrefixEnd(String name, String prefix) {
+        return Bytes.concat(Keys.encode(name), prefix.getBytes(UTF_8), Keys.getNamesEnd());
     }
 
     private static long readLatestValue(IndexView view, String name, DatabaseEntry database, String offset) {

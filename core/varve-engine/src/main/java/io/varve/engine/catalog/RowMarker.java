@@ -71,10 +71,11 @@ final class RowMarker {
 
     /** Records the marks of {@code change} with the next version, and in {@code delta}. The table starts at {@code firstBlockId}. */
     void markRows(TableChange change, byte[] tableKey, long firstBlockId, TableDelta.Builder delta) {
+        Lineage tableLineage = lineage.forTable(tableKey);
         Blocks.prefetchBlocks(
                 view,
                 tableKey,
-                lineage,
+                tableLineage,
                 change.getMarksList().stream()
                         .map(marks -> getBlockId(marks, delta))
                         .toList());
@@ -83,9 +84,9 @@ final class RowMarker {
             byte[] blockKey = Keys.append(tableKey, blockId);
             DeletionVectorRecord previous = DeletionVectorRecord.getDefaultInstance();
             if (marks.hasBlockId()) {
-                LocatedBlock block = Blocks.getLiveBlock(view, change.getTable(), blockKey, firstBlockId, lineage);
+                LocatedBlock block = Blocks.getLiveBlock(view, change.getTable(), blockKey, firstBlockId, tableLineage);
                 checkRange(change, marks, block.getBlock().getMetadata());
-                previous = DeletionVectors.findEntry(view, blockKey, lineage);
+                previous = DeletionVectors.findEntry(view, blockKey, tableLineage);
                 delta.addMarkedBlockIds(blockId).setMarkedRowCount(delta.getMarkedRowCount() + marks.getRowsCount());
             } else if (marks.getAddedBlockIndex() >= change.getStagedBlockCount()) {
                 int index = marks.getAddedBlockIndex() - change.getStagedBlockCount();

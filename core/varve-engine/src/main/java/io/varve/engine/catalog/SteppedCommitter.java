@@ -155,7 +155,7 @@ public final class SteppedCommitter {
         byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
         long firstBlockId = requireNonNull(Tables.findHead(view, name, database.build(), tableKey))
                 .getFirstBlockId();
-        Lineage lineage = new Lineage(view, name, database.build(), database.getVersion());
+        Lineage lineage = new Lineage(view, name, database.build(), database.getVersion()).forTable(tableKey);
         while (table.getRemovedBlockCount() < change.getRemovedBlockIdsCount()) {
             endStepIfFull();
             try {

@@ -45,7 +45,7 @@ public final class Tables {
                 Keys.getPrefixEnd(databaseKey),
                 list.getLimit());
         TablePage.Builder page = TablePage.newBuilder();
-        VersionedEntries.scanEntries(scan, DEFINITIONS, databaseKey, lineage, (table, definition) -> {
+        VersionedEntries.scanEntries(scan, DEFINITIONS, databaseKey, lineage::forTable, (table, definition) -> {
             if (!definition.getDropped()) {
                 if (definition.getMetadataVersion() != 0) {
                     scan.recordSeek();
@@ -66,7 +66,7 @@ public final class Tables {
 
     /** Returns the last definition or drop of a table that a member of {@code lineage} wrote. */
     static @Nullable TableDefinition findLastDefinition(IndexView view, byte[] tableKey, Lineage lineage) {
-        return VersionedEntries.findEntry(view, DEFINITIONS, tableKey, lineage);
+        return VersionedEntries.findEntry(view, DEFINITIONS, tableKey, lineage.forTable(tableKey));
     }
 
     /** Returns the latest state of a table, or null if the table does not exist in the latest version. */
@@ -82,19 +82,23 @@ public final class Tables {
                 findDefinition(view, tableKey, new Lineage(view, name, database, database.getVersion()));
         return definition == null
                 ? null
-                : TableHead.newBuilder()
+                : newHead(definition)
                         .setChangedVersion(database.getRestoreVersion())
-                        .setDefinitionVersion(definition.getVersion())
-                        .setCreatedVersion(definition.getCreatedVersion())
-                        .setTruncatedVersion(definition.getTruncatedVersion())
-                        .setFirstBlockId(definition.getFirstBlockId())
-                        .setMetadataVersion(definition.getMetadataVersion())
-                        .setMetadataHash(
-                                definition.getMetadataVersion() == 0
-                                        ? hashMetadata(definition.getMetadata())
-                                        : definition.getMetadataHash())
-                        .setMetadataRequired(definition.getMetadataRequired())
                         .build();
+    }
+
+    static TableHead.Builder newHead(TableDefinition definition) {
+        return TableHead.newBuilder()
+                .setDefinitionVersion(definition.getVersion())
+                .setCreatedVersion(definition.getCreatedVersion())
+                .setTruncatedVersion(definition.getTruncatedVersion())
+                .setFirstBlockId(definition.getFirstBlockId())
+                .setMetadataVersion(definition.getMetadataVersion())
+                .setMetadataHash(
+                        definition.getMetadataVersion() == 0
+                                ? hashMetadata(definition.getMetadata())
+                                : definition.getMetadataHash())
+                .setMetadataRequired(definition.getMetadataRequired());
     }
 
     static ByteString hashMetadata(ByteString metadata) {

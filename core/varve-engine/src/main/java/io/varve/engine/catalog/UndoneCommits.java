@@ -15,6 +15,7 @@ import io.varve.protocol.v1.TableDelta;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether the latest version still has the changes of an earlier mutation that made a version. */
@@ -25,8 +26,8 @@ public final class UndoneCommits {
     private UndoneCommits() {}
 
     /**
-     * Returns whether the database was dropped or restored to before the version of {@code receipt}, a table that it
-     * changed was dropped, or one whose blocks it changed was truncated. Its other tables may still have its changes.
+     * Returns whether the database was dropped, a table that the mutation changed was dropped or restored to before the version of
+     * {@code receipt}, or one whose blocks it changed was truncated. Its other tables may still have its changes.
      * {@code request} is a re-send or a lookup of the mutation.
      *
      * @param recordedTables what {@link #findChangedTables} returned for the mutation, if that was recorded
@@ -45,8 +46,8 @@ public final class UndoneCommits {
             return true;
         }
         DatabaseEntry database = Databases.getDatabase(view, name);
-        if (database.getRestoreVersion() > receipt.getVersion()
-                && !Lineage.load(view, name, database.getVersion()).containsVersion(receipt.getVersion())) {
+        if (Lineage.getLastRestoreVersion(database) > receipt.getVersion()
+                && isHiddenByRestore(view, name, database, tables, receipt.getVersion())) {
             return true;
         }
         List<byte[]> tableKeys = tables.getNamesList().stream()
@@ -65,6 +66,18 @@ public final class UndoneCommits {
         return false;
     }
 
+    /** A restore of a table can also bring back what a restore of the database has hidden. */
+    private static boolean isHiddenByRestore(
+            IndexView view, String name, DatabaseEntry database, ChangedTables tables, long version) {
+        Lineage lineage = new Lineage(view, name, database, database.getVersion());
+        if (tables.getNamesCount() + tables.getReplacedNamesCount() == 0) {
+            return !lineage.containsVersion(version);
+        }
+        return Stream.concat(tables.getNamesList().stream(), tables.getReplacedNamesList().stream())
+                .anyMatch(table ->
+                        !lineage.forTable(Tables.encodeTableKey(name, table)).containsVersion(version));
+    }
+
     /** Release 0.3.0 stores no created_version, so only a retained drop shows that it created the table again. */
     private static boolean hasUnrecordedCreation(
             IndexView view, String name, byte[] tableKey, TableHead head, CommitReceipt receipt) {
@@ -73,8 +86,9 @@ public final class UndoneCommits {
                 || head.getFirstBlockId() < receipt.getFirstBlockId() + receipt.getAddedBlockCount()) {
             return false;
         }
-        Lineage lineage =
-                Lineage.load(view, name, Databases.getDatabase(view, name).getVersion());
+        Lineage lineage = Lineage.load(
+                        view, name, Databases.getDatabase(view, name).getVersion())
+                .forTable(tableKey);
         Iterator<TableDefinition> definitions = Tables.DEFINITIONS.scanValues(
                 view,
                 VersionedEntries.encodeKey(tableKey, head.getDefinitionVersion()),
@@ -101,14 +115,17 @@ public final class UndoneCommits {
         return tables.getHasAddedBlocks(index) && head.getFirstBlockId() >= endBlockId;
     }
 
-    /** Returns the tables that {@code request} changed and kept, or empty if it made no version with {@code receipt}. */
+    /** Returns the tables that {@code request} changed, or empty if it made no version with {@code receipt}. */
     public static Optional<ChangedTables> findChangedTables(Request request, CommitReceipt receipt) {
         if (!(request.hasRestore() || request.hasCreateDatabase() || (request.hasCommit() && isCommit(receipt)))) {
             return Optional.empty();
         }
-        ChangedTables.Builder tables = ChangedTables.newBuilder();
+        ChangedTables.Builder tables = ChangedTables.newBuilder()
+                .addAllReplacedNames(request.getRestore().getTables().getNamesList());
         for (TableChange change : request.getCommit().getChangesList()) {
-            if (!change.getDrop()) {
+            if (change.getDrop()) {
+                tables.addReplacedNames(change.getTable());
+            } else {
                 tables.addNames(change.getTable())
                         .addHasAddedBlocks(change.getStagedBlockCount() + change.getAddedBlocksCount() > 0)
                         .addHasRemovedBlocks(change.getTruncate()
@@ -124,7 +141,7 @@ public final class UndoneCommits {
         return receipt.getFirstBlockId() > 0;
     }
 
-    /** Returns the known tables that the mutation changed and kept, or null if it is not known to have made a version. */
+    /** Returns the known tables that the mutation changed, or null if it is not known to have made a version. */
     private static @Nullable ChangedTables inferChangedTables(
             IndexView view, Request request, CommitReceipt receipt, @Nullable ChangedTables recordedTables) {
         Manifest manifest =
@@ -134,7 +151,9 @@ public final class UndoneCommits {
         if (manifest != null && hasManifest && manifest.getTablesCount() > 0) {
             ChangedTables.Builder tables = ChangedTables.newBuilder();
             for (TableDelta delta : manifest.getTablesList()) {
-                if (!delta.getDropped()) {
+                if (delta.getDropped()) {
+                    tables.addReplacedNames(delta.getTable());
+                } else {
                     tables.addNames(delta.getTable())
                             .addHasAddedBlocks(delta.getAddedBlockCount() > 0)
                             .addHasRemovedBlocks(delta.getTruncated()

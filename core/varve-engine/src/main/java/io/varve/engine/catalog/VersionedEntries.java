@@ -6,6 +6,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.StateFamily;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a family keyed by database, name (or table and block id) and inverted version, in which an entry holds until the name's next one. */
@@ -34,12 +35,16 @@ final class VersionedEntries {
 
     /** Passes each name in {@code scan} to {@code consumer}, with the entry that {@link #findEntry} would return. */
     static <V extends MessageLite> void scanEntries(
-            PageScan scan, StateFamily<V> family, byte[] databaseKey, Lineage lineage, BiConsumer<String, V> consumer) {
+            PageScan scan,
+            StateFamily<V> family,
+            byte[] databaseKey,
+            Function<byte[], Lineage> lineageByNameKey,
+            BiConsumer<String, V> consumer) {
         while (scan.next()) {
             String name = Keys.decodeName(scan.getKey(), databaseKey.length);
             byte[] nameKey = Keys.append(databaseKey, name);
             long version = Versions.decodeVersion(scan.getKey());
-            long memberVersion = lineage.findFloor(version);
+            long memberVersion = lineageByNameKey.apply(nameKey).findFloor(version);
             if (memberVersion >= 0 && memberVersion < version) {
                 scan.skipTo(encodeKey(nameKey, memberVersion));
                 continue;

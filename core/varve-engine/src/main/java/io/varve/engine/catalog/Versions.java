@@ -57,7 +57,7 @@ public final class Versions {
                 yield SnapshotDescriptor.newBuilder()
                         .setVersion(head.getVersion())
                         .setCommitTimeMs(head.getCommitTimeMs())
-                        .setRestoreVersion(head.getRestoreVersion())
+                        .setRestoreVersion(Lineage.getLastRestoreVersion(head))
                         .setHasDeletionVectors(head.getHasDeletionVectors());
             }
         };

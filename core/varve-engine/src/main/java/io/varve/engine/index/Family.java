@@ -20,6 +20,8 @@ public enum Family {
     /** The objects that hold referenced blocks. */
     OBJECTS(10, Access.RANGE),
     RESTORES(30, Access.RANGE),
+    /** The restores that were limited to some tables, once for each of those. */
+    TABLE_RESTORES(43, Access.RANGE),
     TAGS(31, Access.RANGE),
     /** The number of tags of each tagged version. */
     TAGGED_VERSIONS(32, Access.RANGE),

@@ -15,6 +15,7 @@ import io.varve.protocol.v1.OffsetChange;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.StageBatch;
 import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.TableRestore;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -129,7 +130,15 @@ public final class RequestDigests {
                 .sorted(Comparator.comparing(TableChange::getTable))
                 .forEachOrdered(change -> putContent(stream, change));
         putOffsets(stream, request);
-        if (request.hasRestore()) {
+        if (request.getRestore().hasTables()) {
+            TableRestore restore = request.getRestore().getTables();
+            stream.putLong(restore.getVersion());
+            for (List<String> names :
+                    List.of(restore.getNamesList(), restore.getRestoredOffsetsList(), restore.getKeptOffsetsList())) {
+                names.stream().sorted().distinct().forEachOrdered(stream::putString);
+                stream.putString("");
+            }
+        } else if (request.hasRestore()) {
             stream.putLong(request.getRestore().getVersion());
         }
         ByteString suffix = digestBlockMetadata(request);

@@ -31,6 +31,7 @@ public final class CatalogRecords {
                 .setIdempotencyKey(message.getIdempotencyKey())
                 .setMessage(message.getMessage())
                 .setLogPosition(message.getLogPosition())
+                .addAllRestoredTables(message.getRestoredTablesList())
                 .setMaxCommitTimeMs(message.getMaxCommitTimeMs());
         message.getTablesList().forEach(item -> builder.addTables(toRecord(item)));
         if (message.hasRestoredVersion()) {
@@ -47,6 +48,7 @@ public final class CatalogRecords {
                 .setIdempotencyKey(record.getIdempotencyKey())
                 .setMessage(record.getMessage())
                 .setLogPosition(record.getLogPosition())
+                .addAllRestoredTables(record.getRestoredTablesList())
                 .setMaxCommitTimeMs(record.getMaxCommitTimeMs());
         record.getTablesList().forEach(item -> builder.addTables(toMessage(item)));
         if (record.hasRestoredVersion()) {

@@ -3,6 +3,7 @@ package io.varve.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.varve.engine.fsck.Fsck;
@@ -45,6 +46,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -96,6 +98,27 @@ class HistoryModelTest {
         for (int step = 1; step <= STEP_COUNT; step++) {
             runStep(models.get(random.nextInt(models.size())));
         }
+        verifyFinalState();
+    }
+
+    /** Most restores have a recent source, so that lineages are long and their searches use skip pointers. */
+    @Test
+    void keepsExactlyTheBlocksOfRestoredTables() {
+        for (int step = 1; step <= 2 * STEP_COUNT; step++) {
+            DatabaseModel model = models.get(random.nextInt(8) == 0 ? 1 : 0);
+            long version = random.nextInt(8) == 0
+                    ? selectVersion(model)
+                    : Math.max(model.horizon, model.versions.lastKey() - random.nextInt(3));
+            switch (random.nextInt(6)) {
+                case 0 -> restoreVersion(model, version);
+                case 1, 2 -> restoreTables(model, version);
+                default -> runStep(model);
+            }
+        }
+        verifyFinalState();
+    }
+
+    private void verifyFinalState() {
         fixture.environment.runFor(Duration.ofMinutes(3));
 
         TestNode reader = fixture.startNode();
@@ -122,7 +145,7 @@ class HistoryModelTest {
 
     private void runStep(DatabaseModel model) {
         switch (random.nextInt(26)) {
-            case 0, 1, 2 -> restoreVersion(model);
+            case 0, 1, 2 -> restoreVersion(model, selectVersion(model));
             case 3, 4, 5, 6 -> toggleTag(model);
             case 7, 8 -> expireVersions(model);
             case 9 -> replaceLeader();
@@ -195,12 +218,30 @@ class HistoryModelTest {
         }
     }
 
-    private void restoreVersion(DatabaseModel model) {
-        long version = selectVersion(model);
+    private void restoreVersion(DatabaseModel model, long version) {
         Response response =
                 leader.execute(newRequest(model).setRestore(Restore.newBuilder().setVersion(version)));
         if (isAccepted(model, version, response)) {
             model.addVersion(response.getReceipt(), model.versions.get(version).tables());
+        }
+    }
+
+    private void restoreTables(DatabaseModel model, long version) {
+        NavigableMap<String, DatabaseModel.Table> source =
+                model.versions.get(version).tables();
+        NavigableMap<String, DatabaseModel.Table> tables = new TreeMap<>(model.getLatestTables());
+        List<String> names = Sets.union(source.keySet(), tables.keySet()).stream()
+                .filter(name -> random.nextInt(3) == 0)
+                .toList();
+        if (names.isEmpty()) {
+            return;
+        }
+        Restore.Builder restore = Restore.newBuilder();
+        restore.getTablesBuilder().setVersion(version).addAllNames(names);
+        Response response = leader.execute(newRequest(model).setRestore(restore));
+        if (isAccepted(model, version, response)) {
+            names.forEach(name -> tables.compute(name, (unused, latest) -> source.get(name)));
+            model.addVersion(response.getReceipt(), tables);
         }
     }
 
@@ -313,6 +354,7 @@ class HistoryModelTest {
                         Family.TABLE_DEFINITIONS,
                         Family.OBJECTS,
                         Family.RESTORES,
+                        Family.TABLE_RESTORES,
                         Family.TAGS,
                         Family.TAGGED_VERSIONS,
                         Family.RELEASES,

@@ -42,6 +42,11 @@ async function callOnDatabase(operation, database, fields) {
   }
 }
 
+function describeRestore(manifest) {
+  const tables = manifest.restored_tables?.length ? ` of ${manifest.restored_tables.join(", ")}` : "";
+  return `Restored version ${manifest.restored_version}${tables}`;
+}
+
 function describeDelta(delta) {
   const changes = ["created", "truncated", "dropped", "metadata_changed"].filter((flag) => delta[flag]);
   if (delta.added_block_count > 0) changes.push(`+${delta.added_block_count}`);
@@ -62,7 +67,7 @@ export async function loadHistory(database, maxVersion, minVersion) {
   const rows = manifests.map((manifest) => [
     manifest.version,
     formatTime(manifest.commit_time_ms),
-    manifest.restored_version ? `Restored version ${manifest.restored_version}` : manifest.tables.map(describeDelta).join("; "),
+    manifest.restored_version ? describeRestore(manifest) : manifest.tables.map(describeDelta).join("; "),
     manifest.request_id,
     manifest.idempotency_key,
     manifest.message,

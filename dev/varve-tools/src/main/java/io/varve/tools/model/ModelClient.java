@@ -32,7 +32,7 @@ record ModelClient(Tenant tenant, VarveClient client, SplittableRandom random, R
 
     /** The refusals that another client's change of a table explains. */
     private static final Pattern TABLE_CONFLICT = Pattern.compile(
-            "The schema is incompatible|The table has no column|already exists|The upsert lacks column|restored the database"
+            "The schema is incompatible|The table has no column|already exists|The upsert lacks column|restored the (database|table)"
                     // Only the optional columns are dropped and added again.
                     + "|took the name '[abc]'");
 

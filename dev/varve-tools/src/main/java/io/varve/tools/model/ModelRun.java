@@ -147,6 +147,7 @@ final class ModelRun {
                         Collections.<Runnable>nCopies(16, raw::addBlocks),
                         Collections.<Runnable>nCopies(8, raw::removeBlock),
                         Collections.<Runnable>nCopies(4, raw::restoreVersion),
+                        Collections.<Runnable>nCopies(6, raw::restoreTable),
                         Collections.<Runnable>nCopies(4, retention::changeTag),
                         Collections.<Runnable>nCopies(1, () -> retention.applyQuota(table::commitTransaction)))
                 .flatMap(List::stream)

@@ -5,6 +5,7 @@ import io.varve.client.BlockInfo;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
+import io.varve.client.RestoreBuilder;
 import io.varve.client.Snapshot;
 import io.varve.client.Transaction;
 import io.varve.table.WriteOptions;
@@ -20,6 +21,12 @@ import java.util.stream.Stream;
 
 /** Changes a table of raw blocks, and restores versions. */
 record RawActions(ModelClient client) {
+    private enum OffsetChoice {
+        RESTORE,
+        KEEP,
+        UNNAMED
+    }
+
     static final String TABLE = "raw";
 
     /** Starts a block. The next eight bytes are its marker. All others are random too, so the store holds it uncompressed. */
@@ -95,6 +102,35 @@ record RawActions(ModelClient client) {
     void restoreVersion() {
         long version = Math.max(0, client.getLatestSnapshot().getVersion() - client.drawLogUniform(40));
         commitJob("restore", database -> database.newRestore(version).commit(), earlier -> earlier.get((int) version));
+    }
+
+    void restoreTable() {
+        long version = Math.max(0, client.getLatestSnapshot().getVersion() - client.drawLogUniform(40));
+        String table = client.random().nextInt(3) == 0 ? TABLE : client.drawElement(TableActions.TABLES);
+        OffsetChoice choice = client.drawElement(List.of(OffsetChoice.values()));
+        commitJob(
+                "restore_table",
+                database -> {
+                    RestoreBuilder restore = database.newRestore(version).onlyTables(List.of(table));
+                    return (switch (choice) {
+                                case RESTORE -> restore.restoreOffset(DatabaseState.OFFSET_NAME);
+                                case KEEP -> restore.keepOffset(DatabaseState.OFFSET_NAME);
+                                case UNNAMED -> restore;
+                            })
+                            .commit();
+                },
+                earlier -> {
+                    DatabaseState source = earlier.get((int) version);
+                    DatabaseState latest = DatabaseState.getLatest(earlier);
+                    if (choice == OffsetChoice.UNNAMED && source.offset() != latest.offset()) {
+                        throw new ModelViolation(
+                                "it did not name the offset, which went from %s to %s",
+                                source.offset(), latest.offset());
+                    }
+                    return new DatabaseState(
+                            latest.withTable(table, source.tables().get(table)).tables(),
+                            (choice == OffsetChoice.RESTORE ? source : latest).offset());
+                });
     }
 
     private boolean commitJob(

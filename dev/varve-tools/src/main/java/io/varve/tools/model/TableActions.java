@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes and queries typed tables, and records each result with its meaning in the model. */
 final class TableActions {
-    private static final List<String> TABLES = List.of("events", "users");
+    static final List<String> TABLES = List.of("events", "users");
     private static final List<String> OPTIONAL_COLUMNS = List.of("a", "b", "c");
     private static final int KEY_COUNT = 8000;
     private static final int MAX_ROW_COUNT = 3000;

@@ -8,6 +8,7 @@ import io.varve.client.CommitBuilder;
 import io.varve.client.Erasure;
 import io.varve.client.ExpiryRule;
 import io.varve.client.NotFoundException;
+import io.varve.client.OffsetConflictException;
 import io.varve.client.RejectedException;
 import io.varve.client.Snapshot;
 import io.varve.client.VersionConflictException;
@@ -21,7 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Deletion vectors and holds (R60 to R63), through the client. */
+/** Deletion vectors, holds and table restores (R60 to R63, R86), through the client. */
 final class MarkScenarioTest extends ScenarioTestBase {
     private static final byte[] METADATA = ByteBuffer.allocate(BlockHeader.BYTES)
             .putInt(BlockHeader.MARKER)
@@ -113,6 +114,36 @@ final class MarkScenarioTest extends ScenarioTestBase {
 
         assertThat(listBlocks().get(0).getMarkedRowCount()).isEqualTo(2);
         assertThat(await(erasure.isCompleteAsync())).isFalse();
+    }
+
+    @Test
+    void restoredTableKeepsItsBlockAndMarksThroughAnExpiry() {
+        markRow(appendBlock(), 0);
+        long version = await(database.getSnapshotAsync()).getVersion();
+        await(database.createTagAsync("good", version));
+        markRow(listBlocks().get(0), 1);
+        rewriteBlock(listBlocks().get(0));
+        await(database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
+        await(database.newCommit().addBlock("other", encodeText("kept")).commitAsync());
+
+        await(database.newRestore(version).onlyTables(List.of(TABLE)).commitAsync());
+        await(database.deleteTagAsync("good"));
+        runSeconds(ERASURE_SECONDS);
+
+        assertThat(listBlocks())
+                .singleElement()
+                .satisfies(block -> assertThat(block.getMarkedRows().stream()).containsExactly(0));
+        assertThat(await(await(database.getErasureAsync()).isCompleteAsync())).isFalse();
+    }
+
+    @Test
+    void tableRestoreIsRefusedWhileAChangedOffsetIsUnnamed() {
+        long version = appendBlock().getAddedVersion();
+        await(newAppend().resetOffset("source", 0, 1).commitAsync());
+
+        assertThatThrownBy(() -> await(
+                        database.newRestore(version).onlyTables(List.of(TABLE)).commitAsync()))
+                .isInstanceOf(OffsetConflictException.class);
     }
 
     @Test
