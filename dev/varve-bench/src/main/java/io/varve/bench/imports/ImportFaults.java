@@ -1,25 +1,26 @@
 package io.varve.bench.imports;
 
+import com.google.common.math.LongMath;
 import io.varve.bench.load.RunClock;
+import io.varve.bench.load.WorkerGroup;
 import io.varve.bench.report.Report;
 import io.varve.localcluster.JavaProcess;
 import io.varve.localcluster.LocalCluster;
-import io.varve.localcluster.Polling;
 import io.varve.localcluster.ServerProcess;
 import io.varve.simulator.Fault;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
 import io.varve.simulator.SimulatorControl;
-import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import java.io.PrintWriter;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Kills owners and leaders during imports, and then checks by listing the store that only committed objects remain. */
+/** Kills owners and leaders during imports, and then checks by reading the store that only committed blocks remain. */
 final class ImportFaults {
     private static final Duration RECLAMATION_TIMEOUT = Duration.ofMinutes(5);
     private static final long LIST_INTERVAL_MICROS = 1_000_000;
@@ -31,7 +32,6 @@ final class ImportFaults {
     private final ImportSpec spec;
     private final PrintWriter progress;
     private final Duration maxDelay;
-    private final long initialUploadCount;
 
     ImportFaults(LocalCluster cluster, ImportSpec spec, PrintWriter progress) {
         this.cluster = cluster;
@@ -39,7 +39,6 @@ final class ImportFaults {
         this.spec = spec;
         this.progress = progress;
         this.maxDelay = Duration.ofMillis(3 * spec.leaseMillis());
-        this.initialUploadCount = countUploads();
     }
 
     void delayStoreRequests() {
@@ -47,12 +46,9 @@ final class ImportFaults {
         delayRequests(Operation.DELETE, LATE_DELETE_PROBABILITY);
     }
 
-    /** Kills {@code owner} while uploads are in flight, and then kills and restarts each node. */
+    /** Kills {@code owner} when a fifth of its batches are durable, and then kills and restarts each node. */
     void killProcesses(JavaProcess owner) {
-        Polling.waitUntil(
-                "a fifth of the uploads",
-                RECLAMATION_TIMEOUT,
-                () -> countUploads() - initialUploadCount >= (long) spec.importCount() * spec.batchCount() / 5);
+        WorkerGroup.readLine(owner);
         owner.kill();
         for (ServerProcess node : cluster.getNodes()) {
             progress.println("Sending SIGKILL to " + node.getName());
@@ -61,23 +57,27 @@ final class ImportFaults {
         }
     }
 
-    /** Each batch is one object. If the count is exact and every committed block is readable, there is no orphan. */
+    /**
+     * If the store has one copy for each committed block, and each is readable, there is no orphan. The report counts surplus
+     * copies in batches, which are objects if they were uploaded.
+     */
     Report awaitReclamation(long committedImportCount) {
         progress.println("Waiting for reclamation");
         long earlierFaultCount = countInjectedFaults();
         simulator.clearFaults();
         delayRequests(Operation.DELETE, LATE_DELETE_PROBABILITY);
         RunClock clock = new RunClock(Instant.now());
-        long expectedCount = committedImportCount * spec.batchCount();
+        long expectedCount = committedImportCount * spec.batchCount() * spec.blocksPerBatch();
         try (ObjectStore store = cluster.openStore()) {
-            long initialOrphanCount = countDataObjects(store) - expectedCount;
+            BlockCensus census = new BlockCensus(store, spec);
+            long initialOrphanCount = countOrphanBatches(census, expectedCount);
             // Until then, a late write can bring back a deleted object.
             clock.waitUntil(TimeUnit.MICROSECONDS.convert(maxDelay));
             long orphanCount;
             do {
                 clock.waitUntil(clock.getMicros() + LIST_INTERVAL_MICROS);
-                orphanCount = countDataObjects(store) - expectedCount;
-            } while (orphanCount > 0 && clock.getMicros() < TimeUnit.MICROSECONDS.convert(RECLAMATION_TIMEOUT));
+                orphanCount = countOrphanBatches(census, expectedCount);
+            } while (orphanCount != 0 && clock.getMicros() < TimeUnit.MICROSECONDS.convert(RECLAMATION_TIMEOUT));
             return new Report()
                     .put("late_request_count", earlierFaultCount + countInjectedFaults())
                     .put("initial_orphan_object_count", initialOrphanCount)
@@ -103,20 +103,7 @@ final class ImportFaults {
                 .sum();
     }
 
-    private long countUploads() {
-        return simulator.getCounters().getRequestCount(Operation.PUT, KeyClass.DATA);
-    }
-
-    private static long countDataObjects(ObjectStore store) {
-        long count = 0;
-        String continuation = null;
-        do {
-            ListPage page = store.list("shards/", continuation).join();
-            count += page.entries().stream()
-                    .filter(entry -> KeyClass.classifyKey(entry.key()) == KeyClass.DATA)
-                    .count();
-            continuation = page.continuation();
-        } while (continuation != null);
-        return count;
+    private long countOrphanBatches(BlockCensus census, long expectedBlockCount) {
+        return LongMath.divide(census.countBlocks() - expectedBlockCount, spec.blocksPerBatch(), RoundingMode.UP);
     }
 }

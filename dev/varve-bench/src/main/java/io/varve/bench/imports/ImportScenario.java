@@ -7,6 +7,7 @@ import io.varve.bench.load.Window;
 import io.varve.bench.load.WorkerGroup;
 import io.varve.bench.report.Report;
 import io.varve.bench.run.Deployment;
+import io.varve.bench.run.LoadRun;
 import io.varve.bench.run.Scenario;
 import io.varve.bench.summary.Latencies;
 import io.varve.bench.summary.LoadSummary;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +30,12 @@ import java.util.stream.Stream;
 /** Runs imports from the middle of the window, so that the first half shows the other tenants' undisturbed latency. */
 public final class ImportScenario implements Scenario {
     private static final long DRAIN_MICROS = 1_000_000;
+
+    /** The importing databases get further commits, at this share of the other tenants' rate. */
+    private static final double OWNER_LOAD_SHARE = 0.25;
+
+    /** Includes the checkpoint after the imports in their writes. */
+    private static final long CHECKPOINT_MICROS = 6_000_000;
 
     private final LoadSpec load;
     private final ImportSpec spec;
@@ -77,6 +85,12 @@ public final class ImportScenario implements Scenario {
 
     @Override
     public void runBesideLoad(Deployment deployment, RunClock clock) {
+        CompletableFuture<OwnerCommits> ownerCommits = LoadRun.runInThread(() -> new OwnerCommits(
+                deployment.getClient(),
+                spec,
+                load.traffic().commitsPerSecond() * OWNER_LOAD_SHARE,
+                clock,
+                load.window().endMicros()));
         try {
             long startMicros =
                     clock.waitUntil((load.window().startMicros() + load.window().endMicros()) / 2);
@@ -85,6 +99,10 @@ public final class ImportScenario implements Scenario {
                     .findLocalCluster()
                     .filter(cluster -> spec.hasFaults())
                     .map(cluster -> new ImportFaults(cluster, spec, progress));
+            Optional<ImportWrites> writes = deployment
+                    .findLocalCluster()
+                    .filter(cluster -> !spec.hasFaults())
+                    .map(cluster -> new ImportWrites(cluster.getSimulatorControl(), load.window()));
             faults.ifPresent(ImportFaults::delayStoreRequests);
             workers.forEach(worker -> worker.writeLine("start"));
             faults.ifPresent(injector -> injector.killProcesses(workers.remove(0)));
@@ -96,7 +114,10 @@ public final class ImportScenario implements Scenario {
             faults.ifPresent(injector -> checks.put(
                     "reclamation",
                     injector.awaitReclamation(getCommittedImports().count())));
-            clock.waitUntil(load.window().endMicros() + DRAIN_MICROS);
+            clock.waitUntil(
+                    Math.max(load.window().endMicros() + DRAIN_MICROS, importWindow.endMicros() + CHECKPOINT_MICROS));
+            checks.putAll(describeOwnerCommits(ownerCommits.join()));
+            writes.ifPresent(meter -> checks.putAll(meter.createReport(spec)));
             deployment
                     .findLocalCluster()
                     .ifPresent(cluster -> cluster.getSimulatorControl().setProfile(LatencyProfile.NONE));
@@ -138,6 +159,7 @@ public final class ImportScenario implements Scenario {
                 .put(
                         "import_stored_mb_per_second",
                         (double) results.size() * spec.batchCount() * spec.batchBytes() / 1e6 / seconds)
+                .put("import_batches_per_second", (double) results.size() * spec.batchCount() / seconds)
                 .put("import_commit_ms", commitSeconds * 1e3)
                 .put("last_to_first_decile_ratio", decileSeconds[decileSeconds.length - 1] / decileSeconds[0])
                 // The first tenth also fills the pipeline, which lowers its ratio.
@@ -148,6 +170,16 @@ public final class ImportScenario implements Scenario {
                 .put("tenant_p99_ratio", during.getMillis(99) / before.getMillis(99))
                 .put("tenant_max_during_import_commit_ms", committing.getMillis(100))
                 .putAll(checks);
+    }
+
+    private Report describeOwnerCommits(OwnerCommits commits) {
+        Latencies before = commits.summarizeWindow(new Window(load.window().startMicros(), importWindow.startMicros()));
+        Latencies during = commits.summarizeWindow(importWindow);
+        return new Report()
+                .put("owner_p99_before_import_ms", before.getMillis(99))
+                .put("owner_p99_during_import_ms", during.getMillis(99))
+                .put("owner_p99_ratio", during.getMillis(99) / before.getMillis(99))
+                .put("owner_failed_count", commits.countFailures());
     }
 
     private Stream<ImportWorker.Result> getCommittedImports() {

@@ -20,12 +20,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
  * A process that owns imports. It reads an {@link ImportSpec}, warms up, begins its transactions and prints a line.
- * After the next input line it runs them, one thread each, and prints their results.
+ * After the next input line it runs them, one thread each, and prints their results. The worker that is to be killed
+ * first prints a line when a fifth of its batches are durable.
  */
 public final class ImportWorker {
     static final ObjectMapper JSON = new ObjectMapper();
@@ -50,6 +52,9 @@ public final class ImportWorker {
     private final ImportSpec spec;
     private final BlockGenerator generator;
     private final boolean isKilled;
+
+    /** The tenths of imports that must yet become durable before the kill. */
+    private final AtomicInteger decilesUntilKill = new AtomicInteger();
 
     private ImportWorker(VarveClient client, ImportSpec spec, int workerIndex) {
         this.client = client;
@@ -77,6 +82,7 @@ public final class ImportWorker {
                         .boxed()
                         .toList(),
                 worker::beginImport);
+        worker.decilesUntilKill.set(imports.size() * DECILE_COUNT / 5);
         System.out.println(imports.size());
         if (input.readLine() != null) {
             System.out.println(JSON.writeValueAsString(mapConcurrently(imports, worker::runImport)));
@@ -143,9 +149,16 @@ public final class ImportWorker {
             }
             stageBatches(
                     open, decile * spec.batchCount() / DECILE_COUNT, (decile + 1) * spec.batchCount() / DECILE_COUNT);
-            decileEnds.add(open.transaction().createSavepointAsync().thenApply(savepoint -> System.nanoTime()));
+            decileEnds.add(open.transaction().createSavepointAsync().thenApply(savepoint -> recordDecile()));
         }
         return decileEnds;
+    }
+
+    private long recordDecile() {
+        if (isKilled && decilesUntilKill.decrementAndGet() == 0) {
+            System.out.println("Ready for SIGKILL");
+        }
+        return System.nanoTime();
     }
 
     private void stageBatches(OpenImport open, int fromIndex, int toIndex) {
