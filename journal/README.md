@@ -51,6 +51,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The steady state](steady-state.md)
 - [A disk cache for the index](disk-cache.md)
 - [Who uploads a block](upload-policy.md)
+- [One tenant's uploads on a throttled bucket](throttled-bucket.md)
 - [The index](index.md)
 - [Why a large commit runs in steps](large-commits.md)
 - [What grew with size and age](size-and-age.md)
@@ -92,6 +93,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Compiler and collector options](jvm-options.md)
 - [Scanning blocks at 1 GB/s](block-scans.md)
 - [How an import is pipelined](import-pipeline.md)
+- [Serving 5,000 concurrent imports](concurrent-imports.md)
 - [Monitoring without cost on the commit path](monitoring.md)
 
 ## Tables

@@ -206,14 +206,16 @@ class GetLogPosition(_message.Message):
     def __init__(self, for_upload: bool = ..., confirmed: bool = ..., credit: _Optional[_Union[CreditRequest, _Mapping]] = ...) -> None: ...
 
 class CreditRequest(_message.Message):
-    __slots__ = ("request_id", "byte_count", "is_upload")
+    __slots__ = ("request_id", "byte_count", "is_upload", "is_batch")
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
     IS_UPLOAD_FIELD_NUMBER: _ClassVar[int]
+    IS_BATCH_FIELD_NUMBER: _ClassVar[int]
     request_id: str
     byte_count: int
     is_upload: bool
-    def __init__(self, request_id: _Optional[str] = ..., byte_count: _Optional[int] = ..., is_upload: bool = ...) -> None: ...
+    is_batch: bool
+    def __init__(self, request_id: _Optional[str] = ..., byte_count: _Optional[int] = ..., is_upload: bool = ..., is_batch: bool = ...) -> None: ...
 
 class LogStatus(_message.Message):
     __slots__ = ("log_position", "upload_generation", "shard_time_us")

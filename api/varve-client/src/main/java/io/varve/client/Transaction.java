@@ -138,7 +138,10 @@ public final class Transaction implements AutoCloseable {
                 .toFuture();
     }
 
-    /** Sends the buffered blocks as one batch, without waiting until they are durable. Full batches end by themselves. */
+    /**
+     * Sends the buffered blocks, without waiting until they are durable. Full batches end by themselves. While too many batches are
+     * in flight, consecutive small ones become one.
+     */
     public void endBatch() {
         startEndBatch().awaitResult();
     }

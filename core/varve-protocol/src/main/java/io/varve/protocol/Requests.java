@@ -87,6 +87,17 @@ public final class Requests {
                 && request.getSerializedSize() >= Limits.MIN_UPLOAD_BYTES;
     }
 
+    /**
+     * Returns the name under which queues and memory limits account for {@code request}. The staged batches of a database have their
+     * own, so that its commits do not wait behind its imports. No database has such a name, because it has a control character.
+     */
+    public static String getOwner(Request request) {
+        return request.hasStageBatch()
+                        || request.getGetLogPosition().getCredit().getIsBatch()
+                ? request.getDatabase() + "\nbatches"
+                : request.getDatabase();
+    }
+
     /** Returns whether {@code request} reads a page of a listing at once. */
     public static boolean isListing(Request request) {
         return getKind(request) == Kind.READ

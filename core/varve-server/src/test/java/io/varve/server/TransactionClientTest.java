@@ -151,7 +151,8 @@ class TransactionClientTest extends TransactionFixture {
         Transaction transaction = await(limited.beginTransactionAsync());
         await(transaction.stageBlockAsync(TABLE, encodeText("a")));
         await(transaction.endBatchAsync());
-        await(transaction.stageBlockAsync(TABLE, encodeText("b")));
+        // A smaller batch may wait in the background, so that later ones can join it.
+        await(transaction.stageBlockAsync(TABLE, new byte[512 << 10]));
         limited.newCommit().commitAsync();
         assertRejected(limited.newCommit().commitAsync(), FailureCode.OVERLOADED);
         CompletableFuture<TransactionInfo> renewal = transaction.renewAsync();

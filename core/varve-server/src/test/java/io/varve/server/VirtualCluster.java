@@ -110,6 +110,10 @@ final class VirtualCluster {
                 request -> 0,
                 request -> request.operation() == Operation.PUT
                         && getSender(request).isUnwritableKey.test(request.key()));
+        faults.addRule(
+                FaultKind.THROTTLE,
+                request -> 0,
+                request -> getSender(request).isThrottledRequest.test(request));
         faults.addRule(FaultKind.HANG, request -> getSender(request).reserveLink(request), StoreRequest::isCreation);
     }
 

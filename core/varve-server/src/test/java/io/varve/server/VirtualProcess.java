@@ -11,6 +11,7 @@ import io.varve.testkit.StoreRequest;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** A node or worker of a {@link VirtualCluster}, with the conditions that a test can set for it. */
 final class VirtualProcess extends SimulatedProcess {
@@ -34,6 +35,12 @@ final class VirtualProcess extends SimulatedProcess {
 
     /** Selects the keys whose creations and swaps fail. */
     Predicate<String> isUnwritableKey = key -> false;
+
+    /** Selects the requests that the store answers with 503. */
+    Predicate<StoreRequest> isThrottledRequest = request -> false;
+
+    /** Adds to the latency of the store. */
+    ToLongFunction<StoreRequest> extraStoreNanos = request -> 0;
 
     boolean isStoreReachable = true;
     boolean isLogFailing;
@@ -83,7 +90,8 @@ final class VirtualProcess extends SimulatedProcess {
             return fixedStoreLatencyNanos;
         }
         long medianMillis = request.operation() == Operation.PUT ? 40 : request.operation() == Operation.LIST ? 20 : 25;
-        return (isHangingKey.test(request.key()) ? 10_000_000_000L : 0)
+        return extraStoreNanos.applyAsLong(request)
+                + (isHangingKey.test(request.key()) ? 10_000_000_000L : 0)
                 + (long) (medianMillis
                         * 1e6
                         * storeSlowdown

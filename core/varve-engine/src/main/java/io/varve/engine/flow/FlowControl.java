@@ -20,7 +20,7 @@ public record FlowControl(MemoryPool memoryPool, WorkerQueue workerQueue, Thread
     public TenantTask newTask(Request request, QueuedWork.Lane lane) {
         return new TenantTask(
                 this,
-                request.getDatabase(),
+                Requests.getOwner(request),
                 lane,
                 Requests.getTimeoutNanos(request),
                 RequestMemory.estimateBytes(request));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerQueue {
     private final AdmissionQueue queue;
-    private final WorkerLimit limit;
+    private final OwnerLimit limit;
     private final int concurrency;
 
     public WorkerQueue(Environment environment) {
@@ -21,7 +21,7 @@ public final class WorkerQueue {
         int threadCount = environment.getBackgroundThreadCount();
         concurrency = Math.min(threadCount, Math.max(2, threadCount / 2));
         // A turn cannot always be short, so one thread remains for the other owners.
-        limit = new WorkerLimit(Math.max(1, concurrency - 1));
+        limit = new OwnerLimit(() -> Math.max(1, concurrency - 1));
         queue = new AdmissionQueue(environment, environment.getBackgroundExecutor(), concurrency);
     }
 
@@ -41,15 +41,25 @@ public final class WorkerQueue {
     /** Runs {@code turn}, or fails with {@link ShedException} if it has not started within {@code timeoutNanos}. */
     public <T> CompletableFuture<T> submitTurn(
             String owner, QueuedWork.Lane lane, long timeoutNanos, Supplier<T> turn) {
-        return submitTurn(owner, lane, timeoutNanos, null, 0, turn);
+        return submitTurn(owner, lane, timeoutNanos, () -> null, 0, turn);
     }
 
-    /** Like {@link #submitTurn}, for a turn that starts a write of {@code byteCount} once {@code window} has room. */
+    /** Like {@link #submitTurn}, for a turn that starts a write of {@code byteCount} once {@code window} and {@code writeLimit} have room. */
     public <T> CompletableFuture<T> submitWrite(
-            String owner, long timeoutNanos, WriteWindow window, long byteCount, Supplier<CompletableFuture<T>> turn) {
-        return submitTurn(owner, QueuedWork.Lane.BULK, timeoutNanos, window, byteCount, () -> {
+            String owner,
+            long timeoutNanos,
+            WriteWindow window,
+            OwnerLimit writeLimit,
+            long byteCount,
+            Supplier<CompletableFuture<T>> turn) {
+        Supplier<@Nullable CompletableFuture<?>> blockerFinder = () -> {
+            CompletableFuture<?> blocker = window.findBlocker();
+            return blocker == null ? writeLimit.findBlocker(owner) : blocker;
+        };
+        return submitTurn(owner, QueuedWork.Lane.BULK, timeoutNanos, blockerFinder, byteCount, () -> {
                     CompletableFuture<T> write = turn.get();
                     window.addWrite(byteCount, write);
+                    writeLimit.addWrite(owner, write);
                     return write;
                 })
                 .thenCompose(Function.identity());
@@ -59,7 +69,7 @@ public final class WorkerQueue {
             String owner,
             QueuedWork.Lane lane,
             long timeoutNanos,
-            @Nullable WriteWindow window,
+            Supplier<@Nullable CompletableFuture<?>> blockerFinder,
             long byteCount,
             Supplier<T> turn) {
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -71,7 +81,7 @@ public final class WorkerQueue {
 
             @Override
             protected @Nullable CompletableFuture<?> findBlocker() {
-                CompletableFuture<?> blocker = window == null ? null : window.findBlocker();
+                CompletableFuture<?> blocker = blockerFinder.get();
                 return blocker == null ? limit.findBlocker(owner) : blocker;
             }
 

@@ -16,7 +16,7 @@ abstract class RequestWork extends QueuedWork {
     final CompletableFuture<Response> reply = new CompletableFuture<>();
 
     RequestWork(AdmissionQueue queue, ShardRole role, Request request) {
-        super(queue, request.getDatabase(), Requests.getTimeoutNanos(request));
+        super(queue, Requests.getOwner(request), Requests.getTimeoutNanos(request));
         this.role = role;
         this.request = request;
     }
@@ -46,7 +46,9 @@ abstract class RequestWork extends QueuedWork {
     }
 
     final @Nullable Response findShedResponse() {
-        return Requests.isSheddable(request) ? getQueue().findShedResponse(request.getDatabase(), getLane()) : null;
+        return Requests.isSheddable(request)
+                ? getQueue().findShedResponse(Requests.getOwner(request), getLane())
+                : null;
     }
 
     /** Starts the work that completes {@link #reply}. */

@@ -94,6 +94,11 @@ public final class HedgePolicy {
         return budget.getCongestion().isSaturated();
     }
 
+    /** Returns the share of the recent write attempts that the store has throttled. */
+    public double getThrottledWriteShare() {
+        return budget.getThrottledWriteShare();
+    }
+
     /** Returns the median latency of a small read. */
     public long getReadLatencyNanos() {
         return readLatencies.get(0).getCurrentMedianNanos();

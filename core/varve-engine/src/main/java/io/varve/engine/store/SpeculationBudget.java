@@ -58,6 +58,10 @@ final class SpeculationBudget {
                 isCheap ? 1 : 1 - threadPressure.getPeakLevel(), storeShare, 1 - congestion.getPressure(request));
     }
 
+    synchronized double getThrottledWriteShare() {
+        return throttledWriteShare.getMean(clockNanos.getAsLong());
+    }
+
     synchronized boolean tryAcquireHedge(RequestClass request) {
         double share = getShare(request);
         // Credit that was saved without pressure must not delay the reaction to it.

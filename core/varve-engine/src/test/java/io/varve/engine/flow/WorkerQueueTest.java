@@ -22,7 +22,7 @@ class WorkerQueueTest {
         Executor store = task -> environment.schedule(environment.getRandom().nextLong(30_000_000, 90_000_000), task);
         for (int index = 0; index < 3 * ownerCount; index++) {
             String owner = "owner" + index % ownerCount;
-            queue.submitWrite(owner, Long.MAX_VALUE, window, 64 << 10, () -> {
+            queue.submitWrite(owner, Long.MAX_VALUE, window, new OwnerLimit(() -> Integer.MAX_VALUE), 64 << 10, () -> {
                 startedOwners.add(owner);
                 return CompletableFuture.runAsync(() -> {}, store);
             });

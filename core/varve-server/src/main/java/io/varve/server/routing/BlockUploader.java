@@ -2,6 +2,7 @@ package io.varve.server.routing;
 
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.flow.FlowControl;
+import io.varve.engine.flow.OwnerLimit;
 import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.ShedException;
 import io.varve.engine.flow.WriteWindow;
@@ -22,11 +23,27 @@ import java.util.function.Function;
 final class BlockUploader {
     private static final long MIN_UPLOAD_WINDOW_BYTES = 32 << 20;
 
+    /** Imports take all the CPU time that they are given, and their small batches grow while they wait. */
+    private static final int MAX_STAGING_COUNT = 64;
+
+    /** Leaves half of {@link #uploadWindow} to the other databases. */
+    private static final int MAX_OWNER_UPLOAD_COUNT = 128;
+
+    private static final int MIN_OWNER_UPLOAD_COUNT = 2;
+
+    /** An owner's limit halves for each such share of the node's writes that the store throttles. */
+    private static final double HALVING_THROTTLED_SHARE = 0.02;
+
     private final Environment environment;
     private final FlowControl flowControl;
     private final LeaderCaller leaderCaller;
     private final BlockStore blockStore;
     private final WriteWindow uploadWindow;
+
+    /** Imports fill any window, and a commit would then wait for a turn of each. */
+    private final WriteWindow stagingWindow;
+
+    private final OwnerLimit ownerLimit;
     private final UploadBatcher batcher;
     private final UploaderHints hints;
     private final Streams streams;
@@ -38,10 +55,19 @@ final class BlockUploader {
         this.blockStore = blockStore;
         environment = context.store().getEnvironment();
         uploadWindow = new WriteWindow(MIN_UPLOAD_WINDOW_BYTES, environment);
+        stagingWindow = new WriteWindow(MIN_UPLOAD_WINDOW_BYTES, Long.MAX_VALUE, MAX_STAGING_COUNT, environment);
+        ownerLimit = new OwnerLimit(
+                () -> computeOwnerLimit(context.store().getHedgePolicy().getThrottledWriteShare()));
         batcher = new UploadBatcher(environment, this::uploadBatch);
         hints = new UploaderHints(environment::nanoTime);
         streams = context.streams();
         inlineCommitBytes = context.options().inlineCommitBytes();
+    }
+
+    /** A store throttles log writes and uploads alike, so uploads must yield its quota to the log. See journal/throttled-bucket.md. */
+    private static int computeOwnerLimit(double throttledShare) {
+        double divisor = Math.pow(2, throttledShare / HALVING_THROTTLED_SHARE);
+        return Math.max(MIN_OWNER_UPLOAD_COUNT, (int) (MAX_OWNER_UPLOAD_COUNT / divisor));
     }
 
     /** Returns false if the leader is known to refuse the blocks of {@code request}, which then need not cross its link. */
@@ -88,14 +114,15 @@ final class BlockUploader {
         return flowControl
                 .workerQueue()
                 .submitWrite(
-                        first.getDatabase(),
+                        Requests.getOwner(first),
                         requests.stream()
                                 .mapToLong(Requests::getTimeoutNanos)
                                 .max()
                                 .orElseThrow(),
                         streams.findSaturatedWindow()
                                 .filter(window -> Requests.fitsInline(first, inlineCommitBytes))
-                                .orElse(uploadWindow),
+                                .orElse(first.hasStageBatch() ? stagingWindow : uploadWindow),
+                        ownerLimit,
                         requests.stream().mapToLong(Request::getSerializedSize).sum(),
                         () -> requests.size() == 1
                                 ? blockStore

@@ -54,7 +54,7 @@ public final class LinkGate {
             return execution.get();
         }
         CompletableFuture<Response> result = new CompletableFuture<>();
-        QueuedWork work = new QueuedWork(queue, request.getDatabase(), AdmissionQueue.MAX_WAIT_NANOS) {
+        QueuedWork work = new QueuedWork(queue, Requests.getOwner(request), AdmissionQueue.MAX_WAIT_NANOS) {
             @Override
             protected Lane getLane() {
                 return Lane.BULK;

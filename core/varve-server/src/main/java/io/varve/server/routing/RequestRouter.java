@@ -73,7 +73,7 @@ public final class RequestRouter {
                 Requests.isSheddable(request) || request.getGetLogPosition().hasCredit()
                         ? Stage.REQUESTS
                         : Stage.PRIORITY_REQUESTS,
-                request.getDatabase());
+                Requests.getOwner(request));
         CompletableFuture<Response> result =
                 admitRequest(route, request, reservation).whenComplete((response, error) -> reservation.release());
         return storeFailureReporter.reportFailure(request, result).handle((response, error) -> {
@@ -134,14 +134,14 @@ public final class RequestRouter {
     private CompletableFuture<Response> awaitCredit(ShardRoute route, Request request) {
         CreditRequest credit = request.getGetLogPosition().getCredit();
         if (credit.getIsUpload() || route.getDestination().isLocal()) {
-            return creditGate.awaitCredit(route.getIndex(), request.getDatabase(), credit);
+            return creditGate.awaitCredit(route.getIndex(), Requests.getOwner(request), credit);
         }
         CompletableFuture<Response> forwarded = request.hasInternal()
                 ? route.getShard().executeAsLeader(request)
                 : leaderCaller.callLeader(route, request);
         // This node may have taken the shard over meanwhile.
         return forwarded.thenCompose(response -> route.getDestination().isLocal()
-                ? creditGate.awaitCredit(route.getIndex(), request.getDatabase(), credit)
+                ? creditGate.awaitCredit(route.getIndex(), Requests.getOwner(request), credit)
                 : CompletableFuture.completedFuture(response));
     }
 

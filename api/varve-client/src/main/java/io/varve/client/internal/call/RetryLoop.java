@@ -239,7 +239,8 @@ final class RetryLoop implements Operation, Window.Sender {
                         .setCredit(CreditRequest.newBuilder()
                                 .setRequestId(request.getRequestId())
                                 .setByteCount(request.getSerializedSize())
-                                .setIsUpload(attempt.selection.isUpload())))
+                                .setIsUpload(attempt.selection.isUpload())
+                                .setIsBatch(request.hasStageBatch())))
                 .build();
     }
 

@@ -32,11 +32,11 @@ public final class Router {
             NodeState node, int shard, @Nullable NodeState leader, LatencyEstimator latency) {
         /** Returns whether the node was chosen to upload the request's blocks, and not for its role in the shard. */
         public boolean isUpload() {
-            return latency == node.getLatency(Requests.Kind.MUTATION, true);
+            return node.isUploadLatency(latency);
         }
 
         boolean isMutation() {
-            return isUpload() || latency == node.getLatency(Requests.Kind.MUTATION, false);
+            return node.isMutationLatency(latency);
         }
 
         public boolean isLeaderSuspected() {
@@ -116,8 +116,7 @@ public final class Router {
                 request,
                 node -> node != failedNode && checkUsable(node) && (!isLarge || node.isWarm(deadlines.getTimeNanos())));
         if (uploader != null) {
-            return new Selection(
-                    uploader, ShardMap.UNKNOWN_SHARD, null, uploader.getLatency(Requests.getKind(request), true));
+            return new Selection(uploader, ShardMap.UNKNOWN_SHARD, null, uploader.getLatency(request, true));
         }
         boolean isBulk = request.hasReadBlock() || isLarge;
         int shard = isBulk ? ShardMap.UNKNOWN_SHARD : shardMap.getShard(request);
@@ -125,7 +124,7 @@ public final class Router {
         NodeState leader = route.leader();
         Requests.Kind kind = Requests.getKind(request);
         if (leader != null && (checkUsable(leader) || waitsForLeader(request, leader)) && leader != failedNode) {
-            return new Selection(leader, shard, leader, leader.getLatency(kind, isBulk));
+            return new Selection(leader, shard, leader, leader.getLatency(request, isBulk));
         }
         NodeState standby = detours.findStandby(route);
         boolean prefersStandby = failedNode == null || failedNode == leader;
@@ -144,7 +143,7 @@ public final class Router {
                 && (node.isUnreachable(deadlines.getTimeNanos())
                         || (allowsFallback && (node == failedNode || !prefersStandby)));
         NodeState selected = usesFallback ? fallbackNode : node;
-        return new Selection(selected, shard, leader, selected.getLatency(kind, isBulk));
+        return new Selection(selected, shard, leader, selected.getLatency(request, isBulk));
     }
 
     /**
@@ -364,7 +363,7 @@ public final class Router {
     }
 
     private static Selection selectForStatus(NodeState node) {
-        return new Selection(node, ShardMap.UNKNOWN_SHARD, null, node.getLatency(Requests.Kind.NODE, false));
+        return new Selection(node, ShardMap.UNKNOWN_SHARD, null, node.getLatency(STATUS_REQUEST, false));
     }
 
     /** Returns whether {@code node} is not suspected, and otherwise probes it so that it can recover. */

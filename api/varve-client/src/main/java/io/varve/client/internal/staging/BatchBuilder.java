@@ -34,6 +34,17 @@ public final class BatchBuilder {
         metadataBytes += block.metadata().size();
     }
 
+    /** Moves the blocks of {@code later} to the end of this batch, if the result is within {@code maxBytes} and the limits of a batch. */
+    public boolean tryAppend(BatchBuilder later, long maxBytes) {
+        boolean fits = getSizeBytes() + later.getSizeBytes() <= maxBytes
+                && metadataBytes + later.metadataBytes <= TARGET_METADATA_BYTES
+                && blocks.size() + later.blocks.size() <= Limits.MAX_BLOCKS_PER_BATCH;
+        if (fits) {
+            later.blocks.forEach(this::addBlock);
+        }
+        return fits;
+    }
+
     public boolean isEmpty() {
         return blocks.isEmpty();
     }

@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory of the batches that all transactions of a client have in flight. Thread-safe. */
+/** Bounds the memory of the batches that all transactions of a client have in flight, and counts those that succeed. Thread-safe. */
 public final class StagingBudget {
     private record Waiter(long byteCount, CompletableFuture<Void> grant) {}
 
@@ -15,6 +16,7 @@ public final class StagingBudget {
     private static final long MAX_USEFUL_BYTES = 256 << 20;
 
     private final long maxBytes;
+    private final AtomicLong successCount = new AtomicLong();
 
     @GuardedBy("this")
     private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -45,6 +47,14 @@ public final class StagingBudget {
             }
         }
         granted.forEach(waiter -> waiter.grant().complete(null));
+    }
+
+    public void recordSuccess() {
+        successCount.incrementAndGet();
+    }
+
+    public long getSuccessCount() {
+        return successCount.get();
     }
 
     @GuardedBy("this")

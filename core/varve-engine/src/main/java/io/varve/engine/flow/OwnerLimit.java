@@ -6,11 +6,12 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Limits the number of turns that one owner runs at once. Thread-safe. */
-final class WorkerLimit {
-    private final int maxTurnCount;
+/** Limits the number of turns or writes that one owner runs at once. Thread-safe. */
+public final class OwnerLimit {
+    private final IntSupplier maxTurnCount;
 
     @GuardedBy("this")
     private final Multiset<String> runningOwners = HashMultiset.create();
@@ -18,13 +19,13 @@ final class WorkerLimit {
     @GuardedBy("this")
     private final Map<String, CompletableFuture<Void>> blockers = new HashMap<>();
 
-    WorkerLimit(int maxTurnCount) {
+    public OwnerLimit(IntSupplier maxTurnCount) {
         this.maxTurnCount = maxTurnCount;
     }
 
     /** Returns null if {@code owner} is below the limit, or else a future that completes when one of its turns ends. */
     synchronized @Nullable CompletableFuture<?> findBlocker(String owner) {
-        return runningOwners.count(owner) < maxTurnCount
+        return runningOwners.count(owner) < maxTurnCount.getAsInt()
                 ? null
                 : blockers.computeIfAbsent(owner, ignored -> new CompletableFuture<>());
     }
@@ -34,7 +35,15 @@ final class WorkerLimit {
     }
 
     synchronized boolean tryStartTurn(String owner) {
-        return runningOwners.count(owner) < maxTurnCount && runningOwners.add(owner);
+        return runningOwners.count(owner) < maxTurnCount.getAsInt() && runningOwners.add(owner);
+    }
+
+    /** Counts {@code write} until it completes, even beyond the limit. */
+    void addWrite(String owner, CompletableFuture<?> write) {
+        synchronized (this) {
+            runningOwners.add(owner);
+        }
+        write.whenComplete((result, error) -> endTurn(owner));
     }
 
     void endTurn(String owner) {
