@@ -87,6 +87,8 @@ public final class MembersScenario implements Scenario {
         waitForWarmUps(cluster);
         progress.println("Measuring the idle cluster");
         report.put("idle", measurePhase(deployment, () -> Uninterruptibles.sleepUninterruptibly(idleDuration)));
+        // The later phases take minutes, and a timeout must not lose these figures.
+        progress.println(report.toJson());
     }
 
     private static void waitForWarmUps(LocalCluster cluster) {
@@ -114,9 +116,10 @@ public final class MembersScenario implements Scenario {
         long phaseMicros = (spec.window().endMicros() - spec.window().startMicros()) / PHASE_COUNT;
         long startMicros = spec.window().startMicros() + phases.size() * phaseMicros;
         Window window = new Window(startMicros, startMicros + phaseMicros);
-        clock.waitUntil(startMicros);
+        // A slow restart delays the next fault, possibly until after the window whose commits the phase reports.
+        Report phaseReport =
+                new Report().put("start_delay_seconds", (clock.waitUntil(startMicros) - startMicros) / 1e6);
         progress.println("Starting the phase " + name);
-        Report phaseReport = new Report();
         Report costs = measurePhase(deployment, () -> {
             phaseReport.putAll(fault.apply(window));
             clock.waitUntil(window.endMicros());
