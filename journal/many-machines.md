@@ -37,6 +37,27 @@ On real machines that was at most 23 ms, so a read that is stale by less can esc
 Histograms on the nodes cannot tell which stage made the slowest 1% slow, and sampling one commit in a hundred leaves too few of those. So each commit asks for its timing in the response,
 and a worker sums the stages by latency bucket, second and leader. Any percentile's stages then survive a merge. The cost of the timing on the node was not measured by itself.
 
+## Several windows in one run
+
+Starting 372 machines, warming them up and verifying takes three minutes, so one run has a calm window, one with preemptions, and two with faults. Each has its own histograms, reference writes and bill.
+
+A real power loss would also kill the host's worker, whose records the verification needs. So a tenth of the nodes get SIGSTOP, and SIGKILL 8 s later. Their kernels still acknowledge packets meanwhile, so this does not test TCP's retransmissions.
+That fault has a window of its own, because a partition in the same one would leave open which of them caused a failure. The merge is told which hosts were partitioned. Guessing them from their errors would excuse the errors that it should find.
+
+On four hosts in network namespaces at 80 commits/s, a partition of one host for 10 s failed no commit. Its slowest took 13.6 s, and that of the other hosts 0.84 s (one run).
+
+## The time of the verification
+
+On 300 hosts, the median host verified its 49,000 commits in 30 s, and four had not finished after 95 s. I had planned to split large shards over hosts. But the verifier mostly waited:
+a store reader searches for the end of the log before each page of 1,000 entries, each of those listings asks all 72 simulators, and a database's pages were read one after another.
+
+| Change | Versions; of the largest database | Before, s | After, s |
+|---|---|---|---|
+| Reads and listings are cached, once all nodes are dead | 425,000; about 175,000 | 15.6 | 7.3 |
+| Six ranges of a history or a table are read at once | 1,442,000; about 930,000 | 24.2 | 11.5 |
+
+Each figure is one run with eight simulators on loopback, on four cores of a busy machine. Both sides checked the same versions and samples. If a host is lost, its node may still write, so that run has no cache.
+
 ## What went wrong
 
 | Symptom | Cause | Change, and its gain by itself |

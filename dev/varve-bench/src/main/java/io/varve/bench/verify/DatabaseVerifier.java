@@ -21,6 +21,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +113,7 @@ final class DatabaseVerifier {
     private void verifyHistory(Database database, long baseVersion, long headVersion, BooleanSupplier hasRetention) {
         long sampleInterval = Math.max(MIN_SAMPLE_INTERVAL, (headVersion - baseVersion) / MAX_SAMPLE_COUNT);
         long expectedVersion = baseVersion + 1;
-        for (VersionInfo manifest : database.listHistoryFrom(baseVersion + 1)) {
+        for (VersionInfo manifest : listHistory(database, baseVersion + 1, headVersion)) {
             long version = manifest.version();
             if (expectedVersion == baseVersion + 1 && version > expectedVersion && hasRetention.getAsBoolean()) {
                 for (; expectedVersion < version; expectedVersion++) {
@@ -135,6 +137,35 @@ final class DatabaseVerifier {
                 .skip(uncertainByHash.size())
                 .forEach(version -> addViolation("no acknowledged or uncertain commit explains version " + version));
         acknowledgedByVersion.keySet().forEach(version -> addViolation("acknowledged version " + version + " is lost"));
+    }
+
+    private Iterable<VersionInfo> listHistory(Database database, long firstVersion, long headVersion) {
+        long[] startVersions = LongStream.iterate(
+                        firstVersion,
+                        version -> version == firstVersion || version <= headVersion,
+                        version -> version + RangeReader.ENTRIES_PER_RANGE)
+                .toArray();
+        return new RangeReader<>(
+                startVersions,
+                version -> database.listHistoryFrom(version).stream(),
+                VersionInfo::version,
+                verification.readExecutor);
+    }
+
+    /** Lists all blocks of {@code head}. The expected ids only determine where the ranges start. */
+    private Iterable<BlockInfo> listBlocks(Snapshot head) {
+        long[] expectedIds = liveByBlockId.keySet().stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .toArray();
+        long[] startIds = IntStream.rangeClosed(0, (expectedIds.length - 1) / RangeReader.ENTRIES_PER_RANGE)
+                .mapToLong(range -> range == 0 ? 1 : expectedIds[range * RangeReader.ENTRIES_PER_RANGE])
+                .toArray();
+        return new RangeReader<>(
+                startIds,
+                id -> head.listBlocksFrom(LoadSpec.TABLE, id).stream(),
+                BlockInfo::getId,
+                verification.readExecutor);
     }
 
     /** Only the live blocks can still confirm the commit of an expired version. */
@@ -239,7 +270,7 @@ final class DatabaseVerifier {
     }
 
     private void verifyLiveBlocks(Snapshot head) {
-        for (BlockInfo block : head.listBlocks(LoadSpec.TABLE)) {
+        for (BlockInfo block : listBlocks(head)) {
             if (unexplainedBlockIds.remove(block.getId())) {
                 continue;
             }

@@ -31,7 +31,7 @@ public final class Verification {
     private static final int MAX_MESSAGE_COUNT_PER_DATABASE = 5;
 
     private final Queue<String> messages = new ConcurrentLinkedQueue<>();
-    private final ExecutorService sampleExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
+    final ExecutorService readExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
     private final Queue<CompletableFuture<Void>> samples = new ConcurrentLinkedQueue<>();
     private final Map<String, Integer> violationCountsByDatabase = new ConcurrentHashMap<>();
     private final AtomicLong violationCount = new AtomicLong();
@@ -137,7 +137,7 @@ public final class Verification {
                     .forEach(CompletableFuture::join);
             verification.samples.forEach(CompletableFuture::join);
         } finally {
-            verification.sampleExecutor.shutdownNow();
+            verification.readExecutor.shutdownNow();
             executor.shutdownNow();
         }
         return verification;
@@ -182,7 +182,7 @@ public final class Verification {
                         addViolation(database, "a read failed: " + e.getMessage());
                     }
                 },
-                sampleExecutor));
+                readExecutor));
     }
 
     void addViolation(String database, String message) {
