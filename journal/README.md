@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Bounded repacking](bounded-repacking.md)
 - [Usage and policies](policies.md)
 - [Online backup](backup.md)
+- [Moving a tenant, and refreshing a copy](tenant-moves.md)
 - [Tokens, TLS and HTTP](security.md)
 - [Cancellation in Python](python-cancellation.md)
 - [The asynchronous change feed](change-feed.md)

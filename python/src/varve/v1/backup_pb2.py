@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from varve.v1 import commit_pb2 as varve_dot_v1_dot_commit__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/backup.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"\xc3\x01\n\x0bRestorePage\x12\x11\n\tbackup_id\x18\x01 \x01(\x06\x12\r\n\x05index\x18\x02 \x01(\r\x12\x0f\n\x07is_last\x18\x03 \x01(\x08\x12\x0f\n\x07\x65ntries\x18\x04 \x01(\x0c\x12\x18\n\x10\x65ntries_checksum\x18\x05 \x01(\x07\x12&\n\x07\x63hanges\x18\x06 \x03(\x0b\x32\x15.varve.v1.TableChange\x12\x15\n\ris_own_backup\x18\x07 \x01(\x08\x12\x17\n\x0e\x62\x61\x63kup_time_ms\x18\xb4\x01 \x01(\x03\x42%\n\x14io.varve.protocol.v1B\x0b\x42\x61\x63kupProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/backup.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"\x84\x02\n\x0bRestorePage\x12\x11\n\tbackup_id\x18\x01 \x01(\x06\x12\r\n\x05index\x18\x02 \x01(\r\x12\x0f\n\x07is_last\x18\x03 \x01(\x08\x12\x0f\n\x07\x65ntries\x18\x04 \x01(\x0c\x12\x18\n\x10\x65ntries_checksum\x18\x05 \x01(\x07\x12&\n\x07\x63hanges\x18\x06 \x03(\x0b\x32\x15.varve.v1.TableChange\x12\x15\n\ris_own_backup\x18\x07 \x01(\x08\x12\x17\n\x0e\x62\x61\x63kup_time_ms\x18\xb4\x01 \x01(\x03\x12\x18\n\x0fsource_database\x18\xb8\x03 \x01(\t\x12%\n\x06update\x18\xb9\x03 \x01(\x0b\x32\x14.varve.v1.UpdateStep\"\xde\x01\n\nUpdateStep\x12\'\n\x04kind\x18\x01 \x01(\x0e\x32\x19.varve.v1.UpdateStep.Kind\x12\x11\n\tupdate_id\x18\x02 \x01(\x04\x12\x14\n\x0c\x62\x61se_version\x18\x03 \x01(\x04\x12\x1b\n\x13\x62\x61se_commit_time_ms\x18\x04 \x01(\x03\x12\x19\n\x11required_versions\x18\x05 \x03(\x04\"F\n\x04Kind\x12\x14\n\x10KIND_UNSPECIFIED\x10\x00\x12\x08\n\x04\x43OPY\x10\x01\x12\t\n\x05\x42\x45GIN\x10\x02\x12\x07\n\x03\x41\x44\x44\x10\x03\x12\n\n\x06\x46INISH\x10\x04\"8\n\x0bPlanRestore\x12)\n\nfirst_page\x18\x01 \x01(\x0b\x32\x15.varve.v1.RestorePage\"\xaa\x01\n\x0bRestorePlan\x12,\n\x06\x61\x63tion\x18\x01 \x01(\x0e\x32\x1c.varve.v1.RestorePlan.Action\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x17\n\x0fhas_own_commits\x18\x03 \x01(\x08\"C\n\x06\x41\x63tion\x12\x16\n\x12\x41\x43TION_UNSPECIFIED\x10\x00\x12\x08\n\x04\x43OPY\x10\x01\x12\n\n\x06UPDATE\x10\x02\x12\x0b\n\x07REPLACE\x10\x03\x42%\n\x14io.varve.protocol.v1B\x0b\x42\x61\x63kupProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -34,5 +34,15 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\024io.varve.protocol.v1B\013BackupProtoP\001'
   _globals['_RESTOREPAGE']._serialized_start=59
-  _globals['_RESTOREPAGE']._serialized_end=254
+  _globals['_RESTOREPAGE']._serialized_end=319
+  _globals['_UPDATESTEP']._serialized_start=322
+  _globals['_UPDATESTEP']._serialized_end=544
+  _globals['_UPDATESTEP_KIND']._serialized_start=474
+  _globals['_UPDATESTEP_KIND']._serialized_end=544
+  _globals['_PLANRESTORE']._serialized_start=546
+  _globals['_PLANRESTORE']._serialized_end=602
+  _globals['_RESTOREPLAN']._serialized_start=605
+  _globals['_RESTOREPLAN']._serialized_end=775
+  _globals['_RESTOREPLAN_ACTION']._serialized_start=708
+  _globals['_RESTOREPLAN_ACTION']._serialized_end=775
 # @@protoc_insertion_point(module_scope)

@@ -38,10 +38,12 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     TOO_MANY_TAGS: _ClassVar[FailureCode]
     DATABASE_IN_USE: _ClassVar[FailureCode]
     INVALID_BACKUP: _ClassVar[FailureCode]
+    UPDATE_REFUSED: _ClassVar[FailureCode]
     CLOCK_SKEW: _ClassVar[FailureCode]
     OFFSET_CONFLICT: _ClassVar[FailureCode]
     BYTE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
     RATE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
+    DATABASE_READ_ONLY: _ClassVar[FailureCode]
     SCHEMA_CHANGED: _ClassVar[FailureCode]
     BLOCK_HAS_MARKED_ROWS: _ClassVar[FailureCode]
     ROW_NOT_FOUND: _ClassVar[FailureCode]
@@ -96,10 +98,12 @@ TAG_EXISTS: FailureCode
 TOO_MANY_TAGS: FailureCode
 DATABASE_IN_USE: FailureCode
 INVALID_BACKUP: FailureCode
+UPDATE_REFUSED: FailureCode
 CLOCK_SKEW: FailureCode
 OFFSET_CONFLICT: FailureCode
 BYTE_QUOTA_EXCEEDED: FailureCode
 RATE_QUOTA_EXCEEDED: FailureCode
+DATABASE_READ_ONLY: FailureCode
 SCHEMA_CHANGED: FailureCode
 BLOCK_HAS_MARKED_ROWS: FailureCode
 ROW_NOT_FOUND: FailureCode

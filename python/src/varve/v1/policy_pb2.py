@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/policy.proto\x12\x08varve.v1\"\xc6\x01\n\x0ePolicySettings\x12\x19\n\x0cretention_ms\x18\x01 \x01(\x03H\x00\x88\x01\x01\x12\x1c\n\x0f\x61uto_compaction\x18\x02 \x01(\x08H\x01\x88\x01\x01\x12\x16\n\tmax_bytes\x18\x03 \x01(\x03H\x02\x88\x01\x01\x12\x1c\n\x0fmax_commit_rate\x18\x04 \x01(\x03H\x03\x88\x01\x01\x42\x0f\n\r_retention_msB\x12\n\x10_auto_compactionB\x0c\n\n_max_bytesB\x12\n\x10_max_commit_rate\"y\n\tSetPolicy\x12\x1c\n\x0f\x64\x61tabase_prefix\x18\x01 \x01(\tH\x00\x88\x01\x01\x12*\n\x08settings\x18\x02 \x01(\x0b\x32\x18.varve.v1.PolicySettings\x12\x0e\n\x06remove\x18\x03 \x01(\x08\x42\x12\n\x10_database_prefix\"H\n\x0cListPolicies\x12)\n\x05\x61\x66ter\x18\x01 \x01(\x0b\x32\x1a.varve.v1.PolicyDescriptor\x12\r\n\x05limit\x18\x02 \x01(\r\"L\n\nPolicyPage\x12,\n\x08policies\x18\x01 \x03(\x0b\x32\x1a.varve.v1.PolicyDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"_\n\x10PolicyDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x11\n\tis_prefix\x18\x02 \x01(\x08\x12*\n\x08settings\x18\x03 \x01(\x0b\x32\x18.varve.v1.PolicySettings\"\n\n\x08GetUsage\"\xbf\x01\n\x0fUsageDescriptor\x12\x19\n\x0cstored_bytes\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x14\n\x0c\x63ommit_count\x18\x02 \x01(\x04\x12\x12\n\nread_count\x18\x03 \x01(\x04\x12(\n\x06policy\x18\x04 \x01(\x0b\x32\x18.varve.v1.PolicySettings\x12\x15\n\rnext_block_id\x18\x05 \x01(\x04\x12\x15\n\x0cmark_horizon\x18\xd4\x02 \x01(\x04\x42\x0f\n\r_stored_bytesB%\n\x14io.varve.protocol.v1B\x0bPolicyProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/policy.proto\x12\x08varve.v1\"\xed\x01\n\x0ePolicySettings\x12\x19\n\x0cretention_ms\x18\x01 \x01(\x03H\x00\x88\x01\x01\x12\x1c\n\x0f\x61uto_compaction\x18\x02 \x01(\x08H\x01\x88\x01\x01\x12\x16\n\tmax_bytes\x18\x03 \x01(\x03H\x02\x88\x01\x01\x12\x1c\n\x0fmax_commit_rate\x18\x04 \x01(\x03H\x03\x88\x01\x01\x12\x17\n\tread_only\x18\xb8\x03 \x01(\x08H\x04\x88\x01\x01\x42\x0f\n\r_retention_msB\x12\n\x10_auto_compactionB\x0c\n\n_max_bytesB\x12\n\x10_max_commit_rateB\x0c\n\n_read_only\"\x89\x01\n\tSetPolicy\x12\x1c\n\x0f\x64\x61tabase_prefix\x18\x01 \x01(\tH\x00\x88\x01\x01\x12*\n\x08settings\x18\x02 \x01(\x0b\x32\x18.varve.v1.PolicySettings\x12\x0e\n\x06remove\x18\x03 \x01(\x08\x12\x0e\n\x05\x66orce\x18\xb8\x03 \x01(\x08\x42\x12\n\x10_database_prefix\"H\n\x0cListPolicies\x12)\n\x05\x61\x66ter\x18\x01 \x01(\x0b\x32\x1a.varve.v1.PolicyDescriptor\x12\r\n\x05limit\x18\x02 \x01(\r\"L\n\nPolicyPage\x12,\n\x08policies\x18\x01 \x03(\x0b\x32\x1a.varve.v1.PolicyDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"_\n\x10PolicyDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x11\n\tis_prefix\x18\x02 \x01(\x08\x12*\n\x08settings\x18\x03 \x01(\x0b\x32\x18.varve.v1.PolicySettings\"\n\n\x08GetUsage\"\xbf\x01\n\x0fUsageDescriptor\x12\x19\n\x0cstored_bytes\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x14\n\x0c\x63ommit_count\x18\x02 \x01(\x04\x12\x12\n\nread_count\x18\x03 \x01(\x04\x12(\n\x06policy\x18\x04 \x01(\x0b\x32\x18.varve.v1.PolicySettings\x12\x15\n\rnext_block_id\x18\x05 \x01(\x04\x12\x15\n\x0cmark_horizon\x18\xd4\x02 \x01(\x04\x42\x0f\n\r_stored_bytesB%\n\x14io.varve.protocol.v1B\x0bPolicyProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,17 +33,17 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\024io.varve.protocol.v1B\013PolicyProtoP\001'
   _globals['_POLICYSETTINGS']._serialized_start=36
-  _globals['_POLICYSETTINGS']._serialized_end=234
-  _globals['_SETPOLICY']._serialized_start=236
-  _globals['_SETPOLICY']._serialized_end=357
-  _globals['_LISTPOLICIES']._serialized_start=359
-  _globals['_LISTPOLICIES']._serialized_end=431
-  _globals['_POLICYPAGE']._serialized_start=433
-  _globals['_POLICYPAGE']._serialized_end=509
-  _globals['_POLICYDESCRIPTOR']._serialized_start=511
-  _globals['_POLICYDESCRIPTOR']._serialized_end=606
-  _globals['_GETUSAGE']._serialized_start=608
-  _globals['_GETUSAGE']._serialized_end=618
-  _globals['_USAGEDESCRIPTOR']._serialized_start=621
-  _globals['_USAGEDESCRIPTOR']._serialized_end=812
+  _globals['_POLICYSETTINGS']._serialized_end=273
+  _globals['_SETPOLICY']._serialized_start=276
+  _globals['_SETPOLICY']._serialized_end=413
+  _globals['_LISTPOLICIES']._serialized_start=415
+  _globals['_LISTPOLICIES']._serialized_end=487
+  _globals['_POLICYPAGE']._serialized_start=489
+  _globals['_POLICYPAGE']._serialized_end=565
+  _globals['_POLICYDESCRIPTOR']._serialized_start=567
+  _globals['_POLICYDESCRIPTOR']._serialized_end=662
+  _globals['_GETUSAGE']._serialized_start=664
+  _globals['_GETUSAGE']._serialized_end=674
+  _globals['_USAGEDESCRIPTOR']._serialized_start=677
+  _globals['_USAGEDESCRIPTOR']._serialized_end=868
 # @@protoc_insertion_point(module_scope)

@@ -6,26 +6,30 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class PolicySettings(_message.Message):
-    __slots__ = ("retention_ms", "auto_compaction", "max_bytes", "max_commit_rate")
+    __slots__ = ("retention_ms", "auto_compaction", "max_bytes", "max_commit_rate", "read_only")
     RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
     AUTO_COMPACTION_FIELD_NUMBER: _ClassVar[int]
     MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     MAX_COMMIT_RATE_FIELD_NUMBER: _ClassVar[int]
+    READ_ONLY_FIELD_NUMBER: _ClassVar[int]
     retention_ms: int
     auto_compaction: bool
     max_bytes: int
     max_commit_rate: int
-    def __init__(self, retention_ms: _Optional[int] = ..., auto_compaction: bool = ..., max_bytes: _Optional[int] = ..., max_commit_rate: _Optional[int] = ...) -> None: ...
+    read_only: bool
+    def __init__(self, retention_ms: _Optional[int] = ..., auto_compaction: bool = ..., max_bytes: _Optional[int] = ..., max_commit_rate: _Optional[int] = ..., read_only: bool = ...) -> None: ...
 
 class SetPolicy(_message.Message):
-    __slots__ = ("database_prefix", "settings", "remove")
+    __slots__ = ("database_prefix", "settings", "remove", "force")
     DATABASE_PREFIX_FIELD_NUMBER: _ClassVar[int]
     SETTINGS_FIELD_NUMBER: _ClassVar[int]
     REMOVE_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
     database_prefix: str
     settings: PolicySettings
     remove: bool
-    def __init__(self, database_prefix: _Optional[str] = ..., settings: _Optional[_Union[PolicySettings, _Mapping]] = ..., remove: bool = ...) -> None: ...
+    force: bool
+    def __init__(self, database_prefix: _Optional[str] = ..., settings: _Optional[_Union[PolicySettings, _Mapping]] = ..., remove: bool = ..., force: bool = ...) -> None: ...
 
 class ListPolicies(_message.Message):
     __slots__ = ("after", "limit")

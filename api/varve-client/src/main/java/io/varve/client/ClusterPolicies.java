@@ -61,6 +61,15 @@ public final class ClusterPolicies {
         changeDatabase(database, SetPolicy.newBuilder().setSettings(policy.toMessage()));
     }
 
+    /**
+     * Like {@link #setPolicy}, but it can also make a copy writable that lacks the final version of its source. The source's later commits
+     * can then never be added, and their jobs can apply again here.
+     */
+    public void forceSetPolicy(String database, Policy policy) {
+        changeDatabase(
+                database, SetPolicy.newBuilder().setSettings(policy.toMessage()).setForce(true));
+    }
+
     /** Removes the policy of {@code database}, if it has one. The policies of its prefixes then apply. */
     public void removePolicy(String database) {
         changeDatabase(database, SetPolicy.newBuilder().setRemove(true));

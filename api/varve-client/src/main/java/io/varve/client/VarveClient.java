@@ -23,8 +23,11 @@ import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.GetUsage;
 import io.varve.protocol.v1.ListDatabases;
+import io.varve.protocol.v1.PlanRestore;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RestorePage;
+import io.varve.protocol.v1.RestorePlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -186,6 +189,31 @@ public final class VarveClient implements AutoCloseable {
                 .startMutation(
                         Request.newBuilder().setRestorePage(page),
                         response -> Math.toIntExact(response.getReceipt().getVersion()))
+                .toFuture();
+    }
+
+    /** Asks for {@code varve backup restore --update} how a backup with {@code firstPage} can update {@code name}. */
+    public CompletableFuture<RestorePlan> planRestoreAsync(String name, RestorePage firstPage) {
+        return getDatabase(name)
+                .startRead(
+                        Request.newBuilder()
+                                .setPlanRestore(PlanRestore.newBuilder().setFirstPage(firstPage)),
+                        Response::getRestorePlan)
+                .toFuture();
+    }
+
+    /** Drops the staging copy that {@code plan} replaces, unless it has a later version by now. */
+    public CompletableFuture<CommitResult> dropUnchangedCopyAsync(String name, RestorePlan plan) {
+        return startDrop(getDatabase(name), "", newDrop(true, plan.getVersion()).setMaxHorizon(plan.getVersion() + 1))
+                .toFuture();
+    }
+
+    /** Like {@link #restorePageAsync}, for a step of an update. Returns the version in its receipt. */
+    public CompletableFuture<Long> sendUpdateStepAsync(String name, RestorePage page) {
+        return getDatabase(name)
+                .startMutation(
+                        Request.newBuilder().setRestorePage(page),
+                        response -> response.getReceipt().getVersion())
                 .toFuture();
     }
 

@@ -103,6 +103,56 @@ class BackupCommandTest {
     }
 
     @Test
+    void refreshesAStagingCopyWithOwnCommitsOnlyOnRequest() throws IOException {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        URI backup = directory.resolve("backup").toUri();
+        try (EmbeddedVarve source = EmbeddedVarve.open(store)) {
+            source.getClient().createDatabase("acme");
+            source.getClient()
+                    .getDatabase("acme")
+                    .newCommit()
+                    .addBlock("events", new byte[] {7})
+                    .commit();
+            CommandResult.runCommand(List.of("backup", "create"), "--to", backup, "--store", store.toUri(), "acme")
+                    .assertExitCode(0);
+        }
+
+        try (SecuredCluster cluster = new SecuredCluster(directory);
+                VarveClient client = cluster.openClient(cluster.secrets.getAdminTokenFile())) {
+            List<String> update = List.of(
+                    "backup",
+                    "restore",
+                    "--update",
+                    "--as=staging",
+                    "--from=" + backup,
+                    "--endpoints=" + cluster.getAddress(),
+                    "--cacert=" + cluster.secrets.getCaFile());
+            String adminOption = "--token-file=" + cluster.secrets.getAdminTokenFile();
+            Path tenantToken = cluster.createToken("tenant", "admin", "--database=staging");
+            assertThat(CommandResult.runCommand(update, "--token-file", tenantToken)
+                            .assertExitCode(1)
+                            .stderr())
+                    .contains("on all databases");
+            CommandResult.runCommand(update, adminOption).assertExitCode(0);
+            Database staging = client.getDatabase("staging");
+            staging.newCommit().addBlock("events", new byte[] {8}).commit();
+
+            assertThat(CommandResult.runCommand(update, adminOption)
+                            .assertExitCode(1)
+                            .stderr())
+                    .contains("--discard-changes");
+            assertThat(staging.getSnapshot().getVersion()).isEqualTo(2);
+
+            CommandResult.runCommand(update, adminOption, "--discard-changes").assertExitCode(0);
+            assertThat(staging.getSnapshot().getVersion()).isEqualTo(4);
+            CommandResult.runCommand(update, adminOption).assertExitCode(0);
+            assertThat(staging.getSnapshot().scanBlocks("events"))
+                    .extracting(block -> block.getContent()[0])
+                    .containsExactly((byte) 7);
+        }
+    }
+
+    @Test
     @Tag("slow")
     void restoresADroppedDatabaseUnderItsOwnName() throws IOException {
         URI backup = directory.resolve("backup").toUri();

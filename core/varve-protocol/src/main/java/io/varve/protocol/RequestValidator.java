@@ -113,12 +113,14 @@ public final class RequestValidator {
                 validateOptionalName(
                         "after.name", request.getListPolicies().getAfter().getName());
             case CREATE_TAG -> validateTag(request.getCreateTag());
-            case RESTORE_PAGE ->
+            case RESTORE_PAGE -> {
+                validateOptionalName("source_database", request.getRestorePage().getSourceDatabase());
                 checkArgument(
                         Requests.getChanges(request).stream()
                                 .flatMap(change -> change.getAddedBlocksList().stream())
                                 .noneMatch(NewBlock::hasUncompressedData),
                         "restore_page takes no uncompressed_data");
+            }
             case RESTORE -> validateRestore(request.getRestore());
             case WATCH -> {
                 checkArgument(

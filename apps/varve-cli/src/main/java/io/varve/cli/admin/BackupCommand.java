@@ -1,6 +1,7 @@
 package io.varve.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -15,12 +16,15 @@ import io.varve.engine.backup.BackupCheck;
 import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.backup.ClusterRestore;
+import io.varve.engine.backup.CopyUpdater;
 import io.varve.engine.backup.DatabaseRestore;
 import io.varve.engine.identity.StoreAdmission;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
+import io.varve.protocol.v1.RestorePage;
+import io.varve.protocol.v1.RestorePlan;
 import io.varve.storage.ObjectStore;
 import java.io.IOException;
 import java.net.URI;
@@ -51,14 +55,18 @@ public final class BackupCommand {
         final void runTransfer(
                 String label, BiFunction<Environment, BackupProgress, CompletableFuture<BackupReport>> transfer)
                 throws IOException {
-            BackupReport report;
+            printResult(describeReport(awaitTransfer(label, transfer)));
+        }
+
+        final <T> T awaitTransfer(
+                String label, BiFunction<Environment, BackupProgress, CompletableFuture<T>> transfer) {
             try (ProgressBar progressBar = new ProgressBar(getInvocation(), label, ProgressBar.UNKNOWN_TOTAL);
                     SystemEnvironment environment = new SystemEnvironment(
                             "varve-backup",
                             EVENT_LOOP_COUNT,
                             Runtime.getRuntime().availableProcessors())) {
                 BackupProgress progress = new BackupProgress(progressBar::addBytes);
-                report = getInvocation()
+                return getInvocation()
                         .awaitChange(() -> transfer.apply(environment, progress), progress::mayHaveEffect);
             } catch (CompletionException e) {
                 // An uncertain outcome keeps its exit code.
@@ -66,7 +74,6 @@ public final class BackupCommand {
                 throw new IllegalStateException(
                         label + " did not complete: " + Futures.unwrapCause(e).getMessage(), e);
             }
-            printResult(describeReport(report));
         }
 
         Fields describeReport(BackupReport report) {
@@ -167,8 +174,20 @@ public final class BackupCommand {
                 names = "--as",
                 paramLabel = "NAME",
                 description =
-                        "A name for the restored database that the cluster has never had. Default: DB, which must be new, or dropped from the cluster that made the backup.")
+                        "Another name for the restored database. Without --update, the name must be new, or be DB after its drop from the cluster that made the backup.")
         private @Nullable String newName;
+
+        @Option(
+                names = "--update",
+                description =
+                        "Creates or updates a copy. Under its own name it gets the source's policy and is read-only, for a move. With --as it is a writable staging copy.")
+        private boolean isUpdate;
+
+        @Option(
+                names = "--discard-changes",
+                description =
+                        "With --update and --as: permanently removes the versions that were committed to the staging copy.")
+        private boolean discardsChanges;
 
         @Option(
                 names = "--store",
@@ -182,8 +201,10 @@ public final class BackupCommand {
         @Override
         protected void runCommand() throws IOException {
             checkArgument(
-                    storeUri == null || (database == null && newName == null),
-                    "--store restores a whole cluster, and takes neither DB nor --as");
+                    storeUri == null || (database == null && newName == null && !isUpdate),
+                    "--store restores a whole cluster, and takes none of DB, --as and --update");
+            checkArgument(
+                    !discardsChanges || (isUpdate && newName != null), "--discard-changes requires --update and --as");
             try (ObjectStore backup = StoreOptions.openStore(requireNonNull(backupUri))) {
                 if (storeUri == null) {
                     restoreDatabase(backup);
@@ -209,11 +230,48 @@ public final class BackupCommand {
             try (VarveClient client = cluster.openClient()) {
                 DatabaseRestore.Destination destination = new DatabaseRestore.Destination(
                         client.getClusterStatus().clusterId(), newName, client::restorePageAsync);
+                if (isUpdate) {
+                    CopyUpdater.Report report = awaitTransfer(
+                            "Update",
+                            (environment, progress) -> CopyUpdater.updateDatabase(
+                                    backup,
+                                    database,
+                                    destination,
+                                    new UpdateTarget(client, discardsChanges),
+                                    environment,
+                                    progress));
+                    printResult(describeReport(report.transfer()).add("has_final_version", report.isFinal()));
+                    return;
+                }
                 runTransfer(
                         "Restore",
                         (environment, progress) ->
                                 DatabaseRestore.restoreDatabase(backup, database, destination, environment, progress));
             }
+        }
+    }
+
+    private record UpdateTarget(VarveClient client, boolean discardsChanges) implements CopyUpdater.Target {
+        @Override
+        public CompletableFuture<RestorePlan> planRestore(String database, RestorePage firstPage) {
+            return client.planRestoreAsync(database, firstPage);
+        }
+
+        @Override
+        public CompletableFuture<Long> sendStep(String database, RestorePage page) {
+            return client.sendUpdateStepAsync(database, page);
+        }
+
+        @Override
+        public CompletableFuture<?> dropStagingCopy(String database, RestorePlan plan) {
+            checkState(
+                    discardsChanges || !plan.getHasOwnCommits(),
+                    "The staging copy '%s' has commits of its own, up to version %s. To remove them permanently, pass --discard-changes",
+                    database,
+                    plan.getVersion());
+            return discardsChanges
+                    ? client.forceDropDatabaseAsync(database, plan.getVersion())
+                    : client.dropUnchangedCopyAsync(database, plan);
         }
     }
 }

@@ -15,6 +15,7 @@ import io.varve.client.PolicyInfo;
 import io.varve.client.VarveClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "policy",
-        description = "Sets retention, automatic compaction and quotas, which the nodes enforce.",
+        description = "Sets retention, automatic compaction, quotas and read-only mode, which the nodes enforce.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             PolicyCommand.SetCommand.class,
@@ -74,15 +75,28 @@ public final class PolicyCommand {
         @Mixin
         private PolicyOptions settings = new PolicyOptions();
 
+        @Option(
+                names = "--force",
+                description =
+                        "With --read-write: also for a copy that lacks its source's final version, whose later commits are then lost.")
+        private boolean isForced;
+
         @Override
         void changePolicy(VarveClient client, ClusterPolicies policies, String name, boolean isPrefix) {
             Policy policy = settings.toPolicy();
+            checkArgument(
+                    !isForced || (!isPrefix && Objects.equals(policy.readOnly(), false)),
+                    "--force requires DB and --read-write");
             if (isPrefix) {
                 policies.setPrefixPolicy(name, policy);
             } else {
                 // Fails for a misspelled name.
                 client.getDatabase(name).getSnapshot();
-                policies.setPolicy(name, policy);
+                if (isForced) {
+                    policies.forceSetPolicy(name, policy);
+                } else {
+                    policies.setPolicy(name, policy);
+                }
             }
         }
     }

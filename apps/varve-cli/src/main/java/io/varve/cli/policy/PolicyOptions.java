@@ -54,12 +54,25 @@ final class PolicyOptions {
             description = "The quota on each database's commits per second, or 'unlimited'.")
     private @Nullable Long maxCommitRate;
 
+    @Option(
+            names = "--read-only",
+            description = "Refuses commits, restores, new tags and new transactions, and stops automatic compaction.")
+    private boolean isReadOnly;
+
+    @Option(names = "--read-write", description = "Ends --read-only.")
+    private boolean isReadWrite;
+
     Policy toPolicy() {
+        checkArgument(!(isReadOnly && isReadWrite), "Expected at most one of --read-only and --read-write");
         Policy policy = new Policy(
-                retention, compaction == null ? null : compaction == Compaction.AUTO, maxBytes, maxCommitRate);
+                retention,
+                compaction == null ? null : compaction == Compaction.AUTO,
+                maxBytes,
+                maxCommitRate,
+                (isReadOnly || isReadWrite) ? isReadOnly : null);
         checkArgument(
                 !policy.equals(Policy.EMPTY),
-                "Expected at least one of --retain, --compact, --max-bytes and --max-commit-rate");
+                "Expected at least one of --retain, --compact, --max-bytes, --max-commit-rate, --read-only and --read-write");
         checkArgument(maxCommitRate == null || maxCommitRate > 0, "--max-commit-rate is 0; expected at least 1");
         return policy;
     }
@@ -70,7 +83,8 @@ final class PolicyOptions {
         return fields.add("retain", retention == null ? null : formatRetention(retention))
                 .add("compact", isAutomatic == null ? null : isAutomatic ? Compaction.AUTO : Compaction.OFF)
                 .add("max_bytes", formatQuota(policy.maxBytes()))
-                .add("max_commit_rate", formatQuota(policy.maxCommitRate()));
+                .add("max_commit_rate", formatQuota(policy.maxCommitRate()))
+                .add("read_only", policy.readOnly());
     }
 
     private static String formatRetention(Duration retention) {

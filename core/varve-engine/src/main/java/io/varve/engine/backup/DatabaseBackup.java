@@ -3,6 +3,7 @@ package io.varve.engine.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
+import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.catalog.DatabaseLineage;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.BackupPage;
@@ -51,12 +52,15 @@ final class DatabaseBackup {
     }
 
     private CompletableFuture<Void> copyImage(ShardImage image, BackupFooter.Builder next) {
-        PageReader reader = new PageReader(image, next.getDatabase(), next.getStartTimeMs());
+        PageReader reader = new PageReader(image, next.getDatabase(), next);
         return PreviousBackup.checkDatabase(transfer, head.footer(), image)
                 .thenCompose(checked ->
                         image.index.read(view -> DatabaseLineage.findLastRequestId(view, next.getDatabase())))
                 .thenCompose(requestId -> {
-                    next.setLastRequestId(requestId).clearPageKeys().clearPageFingerprints();
+                    next.setLastRequestId(requestId)
+                            .clearPageKeys()
+                            .clearPageFingerprints()
+                            .clearPageSummaries();
                     return reader.visitPages(PARALLEL_PAGE_COUNT, page -> copyPage(reader, page, next));
                 });
     }
@@ -86,7 +90,7 @@ final class DatabaseBackup {
     private CompletableFuture<Void> copyPage(PageReader reader, BackupPage page, BackupFooter.Builder next) {
         String hash = Hashing.sha256().hashBytes(page.toByteArray()).toString();
         int index = next.getPageKeysCount();
-        next.addPageKeys("").addPageFingerprints(0);
+        next.addPageKeys("").addPageFingerprints(0).addPageSummaries(DatabaseExport.summarizePage(page));
         return findIntactPage(hash)
                 .thenCompose(intactKey -> {
                     if (intactKey.isPresent()) {

@@ -16,17 +16,21 @@ import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
-import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.RestorePage;
 import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.UpdateStep;
 import io.varve.storage.ObjectStore;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one database to a running cluster, from its own backup or from that of its cluster. Confined to one event loop. */
@@ -59,6 +63,7 @@ public final class DatabaseRestore {
     private final String database;
     private final Destination destination;
     private final BackupProgress progress;
+    private boolean isUpdate;
     private int visitedPageCount;
     private int nextPageIndex;
 
@@ -78,6 +83,23 @@ public final class DatabaseRestore {
             Destination destination,
             Environment environment,
             BackupProgress progress) {
+        return runRestore(
+                backupStore,
+                database,
+                destination,
+                environment,
+                progress,
+                restore -> restore.sendPages(/* isUpdate= */ false).thenApply(ignored -> restore.createReport()));
+    }
+
+    /** Opens the backup, and runs {@code action} on its event loop. */
+    static <T> CompletableFuture<T> runRestore(
+            ObjectStore backupStore,
+            @Nullable String database,
+            Destination destination,
+            Environment environment,
+            BackupProgress progress,
+            Function<DatabaseRestore, CompletableFuture<T>> action) {
         return BackupHead.readPublished(backupStore, environment).thenCompose(head -> {
             String storedName = head.footer().getDatabase();
             String name = Objects.requireNonNullElse(database, storedName);
@@ -91,13 +113,26 @@ public final class DatabaseRestore {
                     name);
             StoreClient store = new StoreClient(backupStore, head.format(), environment);
             return completedFuture(new DatabaseRestore(store, head.footer(), name, destination, progress))
-                    .thenComposeAsync(DatabaseRestore::sendPages, store.getEventLoop())
-                    .whenComplete((ignored, error) -> store.close())
-                    .thenApply(ignored -> progress.toReport(head.footer()));
+                    .thenComposeAsync(action, store.getEventLoop())
+                    .whenComplete((ignored, error) -> store.close());
         });
     }
 
-    private CompletableFuture<Void> sendPages() {
+    EventLoop getEventLoop() {
+        return store.getEventLoop();
+    }
+
+    BackupReport createReport() {
+        return progress.toReport(backup);
+    }
+
+    CompletableFuture<PageSource> openSource() {
+        return PageSource.openSource(store, backup, database);
+    }
+
+    /** Sends the whole database. */
+    CompletableFuture<Void> sendPages(boolean isUpdate) {
+        this.isUpdate = isUpdate;
         return (backup.getDatabase().isEmpty() ? sendShardPages() : sendStoredPages())
                 .thenCompose(ignored -> visitPage(() -> completedFuture(BackupPage.getDefaultInstance())));
     }
@@ -106,7 +141,7 @@ public final class DatabaseRestore {
         IndexCache cache = new IndexCache(Transfer.INDEX_CACHE_BYTES, store.getEnvironment());
         return ShardImage.readBackup(
                         store, cache, Requests.getShard(database, backup.getShardCount()), backup.getPublishedRun())
-                .thenApply(image -> new PageReader(image, database, backup.getStartTimeMs()))
+                .thenApply(image -> new PageReader(image, database, backup))
                 .thenCompose(reader -> reader.visitPages(1, page -> visitPage(() -> reader.addBlocks(page))));
     }
 
@@ -125,8 +160,8 @@ public final class DatabaseRestore {
             return completedFuture(null);
         }
         return reader.get()
-                .thenCompose(page ->
-                        sendPage(encodePage(index, page)).thenRun(() -> progress.recordCopy(page.getSerializedSize())));
+                .thenCompose(page -> sendPage(encodeCopyPage(index, page))
+                        .thenRun(() -> progress.recordCopy(page.getSerializedSize())));
     }
 
     /** Repeats {@code page} while the leader is still deleting the entries of the dropped database. */
@@ -159,7 +194,7 @@ public final class DatabaseRestore {
                 eventLoop);
     }
 
-    private String getDestinationName() {
+    String getDestinationName() {
         return Objects.requireNonNullElse(destination.newName(), database);
     }
 
@@ -175,30 +210,56 @@ public final class DatabaseRestore {
     }
 
     /** Only the last page is empty. */
-    private RestorePage encodePage(int index, BackupPage page) {
-        ByteString entries = page.toBuilder().clearBlocks().build().toByteString();
-        RestorePage.Builder request = RestorePage.newBuilder()
-                .setBackupId(Hashing.xxh3_64()
-                                .hashStream()
-                                .putLong(store.getFormat().clusterId())
-                                .putLong(backup.getStartTimeMs())
-                                .putString(backup.getDatabase())
-                                .putString(database)
-                                .getAsLong()
-                        + (backup.getDatabase().isEmpty() ? PAGING_VERSION : 0))
-                .setIsOwnBackup(getDestinationName().equals(database) && isSourceCluster(destination.clusterId()))
-                .setBackupTimeMs(backup.getStartTimeMs())
-                .setIndex(index)
-                .setIsLast(entries.isEmpty())
-                .setEntries(entries)
-                .setEntriesChecksum(ObjectFormat.computeChecksum(entries));
-        TableChange.Builder change = request.addChangesBuilder().setTable("blocks");
-        for (LocatedBlock block : DatabaseExport.decodeBlocks(page)) {
-            change.addAddedBlocks(NewBlock.newBuilder()
-                    .setData(page.getBlocks(change.getAddedBlocksCount()))
-                    .setContentHash(block.getBlock().getContentHash())
-                    .setUncompressedSize(block.getBlock().getUncompressedSize()));
+    private RestorePage encodeCopyPage(int index, BackupPage page) {
+        RestorePage.Builder request = encodePage(
+                        page,
+                        encodeBlocks(
+                                page.getEntriesList().stream()
+                                        .filter(DatabaseExport::isBlock)
+                                        .toList(),
+                                page.getBlocksList()))
+                .setIndex(index);
+        long backupId = Hashing.xxh3_64()
+                        .hashStream()
+                        .putLong(store.getFormat().clusterId())
+                        .putLong(backup.getStartTimeMs())
+                        .putString(backup.getDatabase())
+                        .putString(database)
+                        .getAsLong()
+                + (backup.getDatabase().isEmpty() ? PAGING_VERSION : 0);
+        if (isUpdate) {
+            request.getUpdateBuilder().setKind(UpdateStep.Kind.COPY);
         }
-        return request.build();
+        // An update does not resume a plain restore, which has not recorded the policy.
+        return request.setBackupId(isUpdate ? ~backupId : backupId)
+                .setIsLast(request.getEntries().isEmpty())
+                .build();
+    }
+
+    RestorePage.Builder encodePage(BackupPage page, List<NewBlock> blocks) {
+        ByteString entries = page.toBuilder().clearBlocks().build().toByteString();
+        boolean keepsName = getDestinationName().equals(database);
+        return RestorePage.newBuilder()
+                .setIsOwnBackup(keepsName && isSourceCluster(destination.clusterId()))
+                .setSourceDatabase(keepsName ? "" : database)
+                .setBackupTimeMs(backup.getStartTimeMs())
+                .setEntries(entries)
+                .setEntriesChecksum(ObjectFormat.computeChecksum(entries))
+                .addChanges(TableChange.newBuilder().setTable("blocks").addAllAddedBlocks(blocks));
+    }
+
+    /** {@code data} has the stored bytes for each of the block entries {@code entries}. */
+    static List<NewBlock> encodeBlocks(List<BackupPage.Entry> entries, List<ByteString> data) {
+        return IntStream.range(0, entries.size())
+                .mapToObj(index -> {
+                    BlockDescriptor block =
+                            DatabaseExport.decodeBlock(entries.get(index)).getBlock();
+                    return NewBlock.newBuilder()
+                            .setData(data.get(index))
+                            .setContentHash(block.getContentHash())
+                            .setUncompressedSize(block.getUncompressedSize())
+                            .build();
+                })
+                .toList();
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.varve.engine.catalog.DatabaseExport;
+import io.varve.engine.format.BackupFooterOrBuilder;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.ledger.LedgerExport;
@@ -12,6 +13,7 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockLocation;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -33,14 +35,16 @@ final class PageReader {
     private final ShardImage image;
     private final String database;
     private final long backupTimeMillis;
+    private final String clusterId;
     private DatabaseExport.Step entryStep = DatabaseExport.Step.INITIAL;
     private LedgerExport.Step ledgerStep = LedgerExport.Step.INITIAL;
     private @Nullable Long minIssueTimeMillis;
 
-    PageReader(ShardImage image, String database, long backupTimeMillis) {
+    PageReader(ShardImage image, String database, BackupFooterOrBuilder backup) {
         this.image = image;
         this.database = database;
-        this.backupTimeMillis = backupTimeMillis;
+        this.backupTimeMillis = backup.getStartTimeMs();
+        this.clusterId = backup.hasClusterId() ? HexFormat.of().toHexDigits(backup.getClusterId()) : "";
     }
 
     /** Passes each page, without its blocks, to {@code visitor}, in order and with up to {@code parallelCount} visits in progress. */
@@ -64,7 +68,8 @@ final class PageReader {
                         visits.stream().map(Visit::result).toArray(CompletableFuture<?>[]::new)));
     }
 
-    private CompletableFuture<BackupPage> readNextPage() {
+    /** Returns an empty page at the end. */
+    CompletableFuture<BackupPage> readNextPage() {
         BackupPage.Builder entries = BackupPage.newBuilder();
         return Futures.repeatWhile(
                         () -> entryStep.isLast()
@@ -79,8 +84,8 @@ final class PageReader {
                                                             == 0;
                                         }),
                         image.store.getEventLoop())
-                .thenCompose(ignored ->
-                        image.index.read(view -> DatabaseExport.redactDroppedKeys(view, database, entries.build())))
+                .thenCompose(ignored -> image.index.read(view -> DatabaseExport.describeSource(
+                        view, database, clusterId, DatabaseExport.redactDroppedKeys(view, database, entries.build()))))
                 .thenCompose(page -> page.getEntriesCount() > 0 || ledgerStep.nextKey() == null
                         ? completedFuture(page)
                         : readIdPage());

@@ -1,12 +1,16 @@
 package io.varve.engine.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.format.BackupPage;
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.KeyEntry;
+import io.varve.engine.format.PageSummary;
+import io.varve.engine.format.PolicyEntry;
 import io.varve.engine.format.ReceiptRecord;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -15,8 +19,11 @@ import io.varve.engine.state.Keys;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Manifest;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Reads the index entries of one database as pages for {@link DatabaseImport}. */
 public final class DatabaseExport {
@@ -104,6 +111,92 @@ public final class DatabaseExport {
         return new Step(page.build(), pageWeight, true, previous.familyIndex + 1, ByteString.EMPTY);
     }
 
+    /**
+     * Returns {@code page}, with the origins and the policy of the database if it is the first.
+     *
+     * @param clusterId in hexadecimal. If it is empty, the backup cannot update a copy
+     */
+    public static BackupPage describeSource(IndexView view, String name, String clusterId, BackupPage page) {
+        if (page.getEntriesCount() == 0 || getFamily(page.getEntries(0)) != DatabaseFamily.DATABASES) {
+            return page;
+        }
+        DatabaseEntry stored = Databases.getDatabase(view, name);
+        checkState(
+                !stored.hasPendingUpdate(),
+                "Database '%s' has an unfinished update from a backup, so it cannot be copied alone",
+                name);
+        DatabaseEntry.Builder exported = Databases.DATABASES
+                .parseValue(page.getEntries(0).getValue())
+                .toBuilder()
+                .clearOrigins();
+        if (!clusterId.isEmpty()) {
+            exported.addAllOrigins(Timelines.listOrigins(clusterId, name, stored));
+        }
+        PolicyEntry policy = Policies.resolvePolicy(view, name);
+        BackupPage.Builder described = page.toBuilder();
+        described.getEntriesBuilder(0).setValue(exported.build().toByteString());
+        described
+                .getSourcePolicyBuilder()
+                .setPolicy(policy)
+                .setIsFinal(policy.getReadOnly() && !stored.getAwaitsFinalVersion());
+        return described.build();
+    }
+
+    /** Returns the lowest version at which a copy is sure to have {@code entry}, or 0 for one that an update does not add by version. */
+    public static long getChangedVersion(BackupPage.Entry entry) {
+        DatabaseFamily family = getFamily(entry);
+        return switch (family) {
+            case DATABASES, TAGS, TAGGED_VERSIONS -> 0;
+            // A job that changed nothing has the receipt of the latest version, which the copy may precede.
+            case IDEMPOTENCY_KEYS ->
+                ObjectFormat.parseMessage("key", entry.getValue(), KeyEntry.parser())
+                                .getReceipt()
+                                .getVersion()
+                        + 1;
+            case REMOVED_BLOCKS -> Blocks.decodeLastRemoval(entry.getValue());
+            default -> family.getWrittenVersion(entry.getKeySuffix().toByteArray(), entry.getValue());
+        };
+    }
+
+    public static PageSummary summarizePage(BackupPage page) {
+        if (page.getEntriesCount() == 0) {
+            return PageSummary.newBuilder().setMaxVersion(Long.MAX_VALUE).build();
+        }
+        return PageSummary.newBuilder()
+                .setKind(
+                        switch (getFamily(page.getEntries(0))) {
+                            case BLOCKS, REMOVED_BLOCKS -> PageSummary.Kind.BLOCKS;
+                            case MANIFESTS -> PageSummary.Kind.MANIFESTS;
+                            case TAGS, TAGGED_VERSIONS -> PageSummary.Kind.TAGS;
+                            default -> PageSummary.Kind.OTHER;
+                        })
+                .setMaxVersion(page.getEntriesList().stream()
+                        .mapToLong(DatabaseExport::getChangedVersion)
+                        .max()
+                        .orElseThrow())
+                .build();
+    }
+
+    /** Returns whether the block entry {@code entry} is of a block that {@code version} and all earlier ones lack. */
+    public static boolean addsBlockAfter(BackupPage.Entry entry, long version) {
+        return decodeBlock(entry).getBlock().getAddedVersion() > version;
+    }
+
+    public static List<Manifest> decodeManifests(BackupPage page) {
+        return streamEntries(page, DatabaseFamily.MANIFESTS)
+                .map(entry -> Versions.MANIFESTS.parseValue(entry.getValue()))
+                .toList();
+    }
+
+    public static LongStream decodeTaggedVersions(BackupPage page) {
+        return streamEntries(page, DatabaseFamily.TAGGED_VERSIONS)
+                .mapToLong(entry -> Versions.decodeVersion(entry.getKeySuffix().toByteArray()));
+    }
+
+    private static Stream<BackupPage.Entry> streamEntries(BackupPage page, DatabaseFamily family) {
+        return page.getEntriesList().stream().filter(entry -> getFamily(entry) == family);
+    }
+
     /** Keys outlive a drop, so those of a dropped database must still not apply again. Only their hashes and versions are kept. */
     public static BackupPage redactDroppedKeys(IndexView view, String name, BackupPage page) {
         long firstVersion = getFirstVersion(view, name);
@@ -177,11 +270,11 @@ public final class DatabaseExport {
                 + block.getBlock().getUncompressedSize() / PAGE_UNCOMPRESSED_BYTES;
     }
 
-    private static boolean isBlock(BackupPage.Entry entry) {
+    public static boolean isBlock(BackupPage.Entry entry) {
         return DatabaseFamily.WITH_BLOCKS.contains(getFamily(entry));
     }
 
-    private static LocatedBlock decodeBlock(BackupPage.Entry entry) {
+    public static LocatedBlock decodeBlock(BackupPage.Entry entry) {
         return requireNonNull(getFamily(entry).decodeBlock(entry.getValue()));
     }
 }

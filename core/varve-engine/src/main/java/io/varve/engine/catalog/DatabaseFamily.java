@@ -33,7 +33,10 @@ public enum DatabaseFamily {
         ByteString exportValue(IndexView view, byte[] key, ByteString value) {
             DatabaseEntry.Builder database = Databases.DATABASES.parseValue(value).toBuilder()
                     .clearLogPosition()
-                    .clearImportPosition();
+                    .clearImportPosition()
+                    .clearSourceDatabase()
+                    .clearAwaitsFinalVersion()
+                    .clearUpdateTimeUs();
             if (database.hasPreparedCommit()) {
                 database.getPreparedCommitBuilder().clearFingerprint();
             }
@@ -179,6 +182,7 @@ public enum DatabaseFamily {
 
     static final ImmutableList<DatabaseFamily> ALL = ImmutableList.copyOf(values());
     static final ImmutableList<DatabaseFamily> WITH_BLOCKS = ImmutableList.of(BLOCKS, REMOVED_BLOCKS);
+    static final ImmutableList<DatabaseFamily> WITH_TAGS = ImmutableList.of(TAGS, TAGGED_VERSIONS);
     static final ImmutableList<DatabaseFamily> RELEASED = ALL.stream()
             .filter(descriptor -> descriptor.removal != Removal.NEVER)
             .collect(toImmutableList());

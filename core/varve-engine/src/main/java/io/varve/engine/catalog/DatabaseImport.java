@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import static io.varve.engine.catalog.RestorePages.checkPage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -8,29 +9,33 @@ import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.PendingImport;
+import io.varve.engine.format.PendingImportOrBuilder;
+import io.varve.engine.format.SourcePolicy;
+import io.varve.engine.format.VersionRange;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.RestoredDatabases;
-import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RestorePage;
+import io.varve.protocol.v1.RestorePlan;
+import io.varve.protocol.v1.UpdateStep;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a database from the pages of a {@link DatabaseExport}. Until the last page, its entry is that of a dropped one. */
 public final class DatabaseImport {
     /** The outcomes that this cluster has under the name of the import. */
     public interface Ledger {
-        /** Records that the source of the backup decided {@code id}. */
-        void recordUnknownOutcome(RequestId id);
+        /** Records that the source of the backup decided {@code ids}, except those that took effect in this cluster. */
+        void recordUnknownOutcomes(List<RequestId> ids);
 
         /** Returns whether the commit of {@code manifest} provably never ran in this cluster. */
         boolean deniesCommit(Manifest manifest);
@@ -38,46 +43,42 @@ public final class DatabaseImport {
 
     private DatabaseImport() {}
 
-    /** Throws while the outcomes under the request's name are only partly imported. A final answer could contradict the backup (R8). */
-    public static void checkAdmission(IndexView view, Request request) {
-        if (request.hasRestorePage() || request.hasDropDatabase() || request.hasSetPolicy()) {
-            return;
-        }
-        if (isImportingOutcomes(view, request.getDatabase())) {
-            throw new FailureException(
-                    FailureCode.UNFINISHED_RESTORE,
-                    "Database '" + request.getDatabase()
-                            + "' has an unfinished restore from a backup; finish it or drop the database");
-        }
-    }
-
-    /** Returns whether {@code name} has an unfinished import whose commits this cluster has no record of. */
-    public static boolean isImportingOutcomes(IndexView view, String name) {
-        DatabaseEntry stored = Databases.findEntry(view, name);
-        return stored != null
-                && stored.hasPendingImport()
-                && !stored.getPendingImport().hasDroppedEntry();
+    /** Returns whether {@code pending} restores a dropped database from its own backup, whose outcomes this cluster's ledger has. */
+    static boolean isOwnRestore(PendingImportOrBuilder pending) {
+        return pending.hasDroppedEntry() && !pending.hasSourcePolicy();
     }
 
     public static Response restorePage(Decision decision, Request request, Ledger ledger) {
         String name = request.getDatabase();
         RestorePage page = request.getRestorePage();
+        if (page.hasUpdate() && page.getUpdate().getKind() != UpdateStep.Kind.COPY) {
+            return DatabaseUpdate.decideStep(decision, request, ledger);
+        }
         DatabaseEntry stored = Databases.findEntry(decision.getView(), name);
-        PendingImport.Builder pending = continueImport(name, page, stored);
+        PendingImport.Builder pending = continueImport(decision, request, stored);
         int index = pending.getNextPageIndex();
         checkPage(page, Integer.compareUnsigned(page.getIndex(), index) <= 0, "is ahead of page " + index);
         // The entries of the dropped database have the same keys, and refer to other objects. A tombstone is not
         // enough:
         // IndexView.scanAbove would prefer an old removal to an imported one with a lower version.
-        boolean isReleasing = index == 0 && ErasureQueue.awaitsPurge(decision.getView(), name);
+        boolean isReleasing =
+                index == 0 && !pending.getIsRenumbered() && ErasureQueue.awaitsPurge(decision.getView(), name);
         if (page.getIndex() == index && !isReleasing) {
             if (pending.getImportId() == 0) {
                 pending.setImportId(decision.getLogPosition());
             }
-            DatabaseEntry.Builder database =
-                    writeEntries(decision, request, index == 0 ? null : stored, pending, ledger).toBuilder()
-                            .setDropped(true)
-                            .setPendingImport(pending.setNextPageIndex(index + 1));
+            DatabaseEntry.Builder database = RestorePages.readPage(
+                            page,
+                            content -> writeEntries(
+                                    decision,
+                                    request,
+                                    renumberPage(content, pending),
+                                    index == 0 ? null : stored,
+                                    pending,
+                                    ledger))
+                    .toBuilder()
+                    .setDropped(true)
+                    .setPendingImport(pending.setNextPageIndex(index + 1));
             if (page.getIsLast()) {
                 finishImport(decision, request, database);
             } else {
@@ -94,22 +95,48 @@ public final class DatabaseImport {
 
     /** Returns the entry that a drop of the unfinished import {@code stored} leaves. */
     static DatabaseEntry abandonImport(Decision decision, String name, DatabaseEntry stored) {
-        if (stored.getPendingImport().hasDroppedEntry()) {
-            return stored.getPendingImport().getDroppedEntry().toBuilder()
-                    .clearTagCount()
-                    .build();
+        PendingImport pending = stored.getPendingImport();
+        if (isOwnRestore(pending)) {
+            return pending.getDroppedEntry().toBuilder().clearTagCount().build();
         }
         RestoredDatabases.recordRestore(decision.getView(), decision.getBatch(), name, 0, 0);
-        return stored.toBuilder().clearPendingImport().clearTagCount().build();
+        return (pending.hasDroppedEntry() ? coverEntries(pending.getDroppedEntry(), stored) : stored.toBuilder())
+                .clearPendingImport()
+                .clearTagCount()
+                .build();
     }
 
-    private static PendingImport.Builder continueImport(String name, RestorePage page, @Nullable DatabaseEntry stored) {
+    /** Returns {@code local} with the numbers of {@code source}, some of whose entries the name has. Their release needs that, and so does R88. */
+    static DatabaseEntry.Builder coverEntries(DatabaseEntry local, DatabaseEntry source) {
+        return local.toBuilder()
+                .setVersion(source.getVersion())
+                .setCommitTimeMs(source.getCommitTimeMs())
+                .setNextBlockId(source.getNextBlockId())
+                .clearPreparedCommit()
+                .clearOrigins()
+                .addAllOrigins(source.getOriginsList());
+    }
+
+    private static PendingImport.Builder continueImport(
+            Decision decision, Request request, @Nullable DatabaseEntry stored) {
+        String name = request.getDatabase();
+        RestorePage page = request.getRestorePage();
         PendingImport.Builder pending = PendingImport.newBuilder().setBackupId(page.getBackupId());
+        if (stored != null && stored.hasPendingImport()) {
+            if (stored.getPendingImport().getBackupId() == page.getBackupId()) {
+                return stored.getPendingImport().toBuilder();
+            }
+            if (page.hasUpdate()) {
+                throw RestorePlans.newRefusal(
+                        "The name '" + name
+                                + "' has an unfinished restore of another backup; remove it with 'varve db drop', and run the update again");
+            }
+        }
+        if (page.hasUpdate()) {
+            return page.getIndex() == 0 ? beginFullUpdate(decision, request, stored, pending) : pending;
+        }
         if (stored == null) {
             return pending;
-        }
-        if (stored.hasPendingImport() && stored.getPendingImport().getBackupId() == page.getBackupId()) {
-            return stored.getPendingImport().toBuilder();
         }
         if (stored.hasPendingImport() && !page.getIsOwnBackup()) {
             throw new FailureException(
@@ -122,7 +149,7 @@ public final class DatabaseImport {
             throw new FailureException(
                     FailureCode.DATABASE_EXISTS,
                     "The name '" + name
-                            + "' has been used by another database or by a restore of another backup; restore under a new name");
+                            + "' has been used by another database or by a restore of another backup; restore under a new name, or pass --update if it has an earlier copy of this one");
         }
         if (!stored.getDropped() || stored.hasPendingImport()) {
             throw new FailureException(
@@ -133,18 +160,44 @@ public final class DatabaseImport {
         return pending.setDroppedEntry(stored);
     }
 
+    private static PendingImport.Builder beginFullUpdate(
+            Decision decision, Request request, @Nullable DatabaseEntry stored, PendingImport.Builder pending) {
+        RestorePage page = request.getRestorePage();
+        if (RestorePlans.createPlan(decision.getView(), request, page).getAction() != RestorePlan.Action.COPY) {
+            throw RestorePlans.newRefusal("Database '" + request.getDatabase()
+                    + "' appeared while its update was prepared; run the update again");
+        }
+        pending.setSourcePolicy(RestorePages.<SourcePolicy>readPage(page, BackupPage::getSourcePolicy));
+        if (stored != null) {
+            pending.setDroppedEntry(stored).setIsRenumbered(RestorePlans.isStagingCopy(stored, page));
+            if (pending.getIsRenumbered()) {
+                // The blocks of an unfinished commit have the ids that the import assigns.
+                PreparedCommits.undoIfPresent(decision, request.getDatabase(), stored);
+            }
+        }
+        return pending;
+    }
+
+    /** Marks {@code database} as restored by {@code decision}. */
+    static void recordImport(Decision decision, DatabaseEntry.Builder database) {
+        database.setImportPosition(decision.getLogPosition())
+                .setImportVersion(database.getVersion())
+                .setCreationTimeUs(decision.getLeaderUptimeMicros());
+    }
+
     private static void finishImport(Decision decision, Request request, DatabaseEntry.Builder database) {
         String name = request.getDatabase();
         PendingImport pending = database.getPendingImport();
         long unlistedBareTimeMillis = getUnlistedBareTimeMillis(database.build());
-        database.setDropped(false)
-                .clearPendingImport()
-                .setImportPosition(decision.getLogPosition())
-                .setImportVersion(database.getVersion())
-                .setCreationTimeUs(decision.getLeaderUptimeMicros());
+        recordImport(decision, database.setDropped(false).clearPendingImport());
         database.setUsage(Usage.importUsage(database.build(), pending));
         if (pending.hasDroppedEntry()) {
             KeyEntries.completeImport(decision, name, pending.getImportId());
+        }
+        if (pending.hasSourcePolicy()) {
+            CopyState.adoptPolicy(decision, request, database, pending.getSourcePolicy());
+        }
+        if (isOwnRestore(pending)) {
             publishAfterDrop(decision, request, database, pending.getDroppedEntry());
         } else {
             RestoredDatabases.recordRestore(
@@ -209,78 +262,82 @@ public final class DatabaseImport {
     private static DatabaseEntry writeEntries(
             Decision decision,
             Request request,
+            BackupPage content,
             @Nullable DatabaseEntry stored,
             PendingImport.Builder pending,
-            Ledger ledger) {
+            Ledger ledger)
+            throws InvalidProtocolBufferException {
         RestorePage page = request.getRestorePage();
-        checkPage(
-                page,
-                ObjectFormat.computeChecksum(page.getEntries()) == page.getEntriesChecksum(),
-                "has a checksum mismatch");
         Iterator<BlockLocation> locations = BlockRegistry.registerBlocks(decision, request);
+        recordRequestIds(content, pending, ledger);
+        if (pending.hasDroppedEntry()) {
+            prefetchKeyEntries(decision.getView(), request.getDatabase(), content);
+        }
         DatabaseEntry database = stored;
-        try {
-            BackupPage content = BackupPage.parseFrom(page.getEntries());
-            pending.setUnlistedIssueTimeMs(
-                    Math.max(pending.getUnlistedIssueTimeMs(), content.getUnlistedIssueTimeMs()));
-            if (content.hasUnlistedBareIssueTimeMs()) {
-                pending.setUnlistedBareIssueTimeMs(content.getUnlistedBareIssueTimeMs());
+        for (BackupPage.Entry entry : content.getEntriesList()) {
+            Family family = DatabaseExport.getFamily(entry).family;
+            checkPage(page, (family == Family.DATABASES) == (database == null), "has a misplaced " + family + " entry");
+            if (family == Family.DATABASES) {
+                database = importDatabase(DatabaseEntry.parseFrom(entry.getValue()), page, pending);
+                continue;
             }
-            // The ledger of this cluster has the true outcomes of its own backup.
-            if (!pending.hasDroppedEntry()) {
-                for (String text : content.getFutureRequestIdsList()) {
-                    RequestId id = RequestId.parse(text);
-                    ledger.recordUnknownOutcome(id);
-                    // The list is ordered newest first.
-                    pending.setOldestListedTimeMs(id.getIssueTimeMillis());
-                }
+            if (family == Family.MANIFESTS && isOwnRestore(pending)) {
+                checkLatestCommit(Versions.MANIFESTS.parseValue(entry.getValue()), requireNonNull(database), ledger);
             }
-            if (pending.hasDroppedEntry()) {
-                prefetchKeyEntries(decision.getView(), request.getDatabase(), content);
+            byte[] key = DatabaseExport.encodeKey(request.getDatabase(), entry);
+            ByteString value = RestorePages.importValue(decision, page, entry, locations);
+            if (family == Family.IDEMPOTENCY_KEYS && pending.hasDroppedEntry()) {
+                KeyEntries.importEntry(decision, request.getDatabase(), pending.getImportId(), key, value);
+            } else {
+                RestorePages.putEntry(
+                        decision.getBatch(),
+                        family,
+                        key,
+                        value,
+                        requireNonNull(database).getVersion());
             }
-            for (BackupPage.Entry entry : content.getEntriesList()) {
-                DatabaseFamily descriptor = DatabaseExport.getFamily(entry);
-                Family family = descriptor.family;
-                checkPage(
-                        page,
-                        (family == Family.DATABASES) == (database == null),
-                        "has a misplaced " + family + " entry");
-                if (family == Family.DATABASES) {
-                    database = DatabaseEntry.parseFrom(entry.getValue()).toBuilder()
-                            .clearPreparedCommit()
-                            .build();
-                    if (pending.hasDroppedEntry()
-                            && !DatabaseLineage.mayContinue(database, pending.getDroppedEntry())) {
-                        throw newDivergenceRefusal(database);
-                    }
-                    continue;
-                }
-                if (family == Family.MANIFESTS && pending.hasDroppedEntry()) {
-                    checkLatestCommit(
-                            Versions.MANIFESTS.parseValue(entry.getValue()), requireNonNull(database), ledger);
-                }
-                byte[] key = DatabaseExport.encodeKey(request.getDatabase(), entry);
-                ByteString value = importValue(decision, page, descriptor, entry.getValue(), locations);
-                // The export omits the additions of an unfinished commit, but not its removals.
-                if (family == Family.REMOVED_BLOCKS
-                        && Blocks.decodeLastRemoval(value)
-                                > requireNonNull(database).getVersion()) {
-                    Blocks.undoLastRemoval(decision.getBatch(), key, value);
-                } else if (family == Family.IDEMPOTENCY_KEYS && pending.hasDroppedEntry()) {
-                    KeyEntries.importEntry(decision, request.getDatabase(), pending.getImportId(), key, value);
-                } else {
-                    decision.getBatch().put(family, key, value.toByteArray());
-                }
-            }
-        } catch (InvalidProtocolBufferException
-                | IndexOutOfBoundsException
-                | IllegalArgumentException
-                | IllegalStateException e) {
-            throw newRefusal(page, "is malformed, or is from a later release: " + e.getMessage());
         }
         checkPage(page, !locations.hasNext(), "has more blocks than block entries");
         checkPage(page, database != null, "has no database entry");
         return requireNonNull(database);
+    }
+
+    private static BackupPage renumberPage(BackupPage content, PendingImport.Builder pending)
+            throws InvalidProtocolBufferException {
+        return pending.getIsRenumbered()
+                ? Renumbering.startAbove(pending.getDroppedEntry()).shiftPage(content)
+                : content;
+    }
+
+    private static DatabaseEntry importDatabase(DatabaseEntry source, RestorePage page, PendingImport.Builder pending) {
+        if (isOwnRestore(pending) && !DatabaseLineage.mayContinue(source, pending.getDroppedEntry())) {
+            throw newDivergenceRefusal(source);
+        }
+        DatabaseEntry.Builder database =
+                source.toBuilder().clearPreparedCommit().setSourceDatabase(page.getSourceDatabase());
+        if (pending.getIsRenumbered()) {
+            // The rows of the replaced copy's own jobs are gone, so their keys can apply again.
+            database.clearOrigins()
+                    .addLostVersions(
+                            0,
+                            VersionRange.newBuilder()
+                                    .setLastVersion(pending.getDroppedEntry().getVersion()));
+        }
+        return database.build();
+    }
+
+    private static void recordRequestIds(BackupPage content, PendingImport.Builder pending, Ledger ledger) {
+        pending.setUnlistedIssueTimeMs(Math.max(pending.getUnlistedIssueTimeMs(), content.getUnlistedIssueTimeMs()));
+        if (content.hasUnlistedBareIssueTimeMs()) {
+            pending.setUnlistedBareIssueTimeMs(content.getUnlistedBareIssueTimeMs());
+        }
+        List<RequestId> ids = RestorePages.parseRequestIds(content);
+        // The ledger of this cluster has the true outcomes of its own backup.
+        if (!isOwnRestore(pending) && !ids.isEmpty()) {
+            ledger.recordUnknownOutcomes(ids);
+            // The list is ordered newest first.
+            pending.setOldestListedTimeMs(ids.get(ids.size() - 1).getIssueTimeMillis());
+        }
     }
 
     private static void prefetchKeyEntries(IndexView view, String name, BackupPage content) {
@@ -303,35 +360,5 @@ public final class DatabaseImport {
                 FailureCode.DATABASE_EXISTS,
                 "Version " + database.getVersion()
                         + " of the backup was committed in another copy of this cluster's store; restore under a new name");
-    }
-
-    private static ByteString importValue(
-            Decision decision,
-            RestorePage page,
-            DatabaseFamily descriptor,
-            ByteString value,
-            Iterator<BlockLocation> locations) {
-        LocatedBlock block = descriptor.decodeBlock(value);
-        if (block == null) {
-            return descriptor.importValue(decision, value);
-        }
-        checkPage(page, locations.hasNext(), "has fewer blocks than block entries");
-        BlockLocation expected = block.getLocation();
-        BlockLocation location = locations.next();
-        checkPage(
-                page,
-                location.getSize() == expected.getSize() && location.getChecksum() == expected.getChecksum(),
-                "has a block whose checksum differs from its entry's");
-        return Blocks.replaceLocation(descriptor.family, value, location);
-    }
-
-    private static void checkPage(RestorePage page, boolean isValid, String detail) {
-        if (!isValid) {
-            throw newRefusal(page, detail);
-        }
-    }
-
-    private static FailureException newRefusal(RestorePage page, String detail) {
-        return new FailureException(FailureCode.INVALID_BACKUP, "Page " + page.getIndex() + " of the backup " + detail);
     }
 }

@@ -76,7 +76,11 @@ public final class Databases {
                             + ", so only a forced drop removes it");
         }
         ReleaseQueue.addDatabase(decision, request.getDatabase());
-        putDatabase(decision, request.getDatabase(), database.toBuilder().setDropped(true));
+        putDatabase(
+                decision,
+                request.getDatabase(),
+                (database.hasPendingUpdate() ? DatabaseUpdate.abandonUpdate(database) : database)
+                        .toBuilder().setDropped(true).clearAwaitsFinalVersion());
         return Response.newBuilder()
                 .setReceipt(newReceipt(
                         request, database.getVersion(), decision.getWallTime().millis()))
@@ -188,6 +192,8 @@ public final class Databases {
     /** Answers the commit of a job that had nothing to change. The receipt has the latest version. */
     public static Response commitEmptyJob(Decision decision, Request request) {
         DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
+        ReadOnly.checkWritable(
+                request.getDatabase(), Policies.resolvePolicy(decision.getView(), request.getDatabase()));
         return Response.newBuilder()
                 .setReceipt(newReceipt(
                         request, database.getVersion(), decision.getWallTime().millis()))

@@ -42,6 +42,7 @@ public final class Policies {
         PolicyEntry previous =
                 Objects.requireNonNullElse(POLICIES.get(decision.getView(), key), PolicyEntry.getDefaultInstance());
         PolicyChanges.recordChange(decision, request, key, toMessage(previous));
+        CopyState.applyPolicyChange(decision, request.getDatabase(), change);
         if (change.getRemove()) {
             decision.getBatch().delete(Family.POLICIES, key);
         } else {
@@ -58,6 +59,20 @@ public final class Policies {
                 .setReceipt(
                         Databases.newReceipt(request, 0, decision.getWallTime().millis()))
                 .build();
+    }
+
+    /** Gives {@code name} exactly {@code settings}. Each counts as changed now, so no delayed change overwrites it (R33). */
+    static void replacePolicy(Decision decision, String name, PolicySettings settings) {
+        byte[] key = encodeKey(false, name);
+        PolicyChanges.recordReplacement(decision, key);
+        POLICIES.put(
+                decision.getBatch(),
+                key,
+                applySettings(
+                        PolicyEntry.getDefaultInstance(),
+                        settings,
+                        decision.getWallTime().nodeMillis()));
+        updateSummary(decision, SetPolicy.getDefaultInstance());
     }
 
     public static Response listPolicies(Query query, Request request) {
@@ -107,7 +122,8 @@ public final class Policies {
     /** Returns the oldest retained version if the leader must apply the marks that it has, and otherwise zero. */
     static long findMarkHorizon(PolicyEntry policy, DatabaseEntry database) {
         boolean hasRetention = policy.hasRetentionMs() && policy.getRetentionMs() != Long.MAX_VALUE;
-        boolean forbidsRewrites = policy.hasAutoCompaction() && !policy.getAutoCompaction();
+        boolean forbidsRewrites = (policy.hasAutoCompaction() && !policy.getAutoCompaction())
+                || ReadOnly.refusesCommits(policy, database);
         long horizon = Retention.getHorizon(database);
         return hasRetention
                         && !forbidsRewrites
@@ -119,7 +135,8 @@ public final class Policies {
 
     /** Returns whether the leader rewrites blocks of the database by itself. */
     static boolean needsCompactor(PolicyEntry policy, DatabaseEntry database) {
-        return policy.getAutoCompaction() || findMarkHorizon(policy, database) != 0;
+        return (policy.getAutoCompaction() && !ReadOnly.refusesCommits(policy, database))
+                || findMarkHorizon(policy, database) != 0;
     }
 
     static PolicySettings toMessage(PolicyEntry policy) {
@@ -135,6 +152,9 @@ public final class Policies {
         }
         if (policy.hasMaxCommitRate()) {
             settings.setMaxCommitRate(policy.getMaxCommitRate());
+        }
+        if (policy.hasReadOnly()) {
+            settings.setReadOnly(policy.getReadOnly());
         }
         return settings.build();
     }
@@ -152,6 +172,9 @@ public final class Policies {
         }
         if (settings.hasMaxCommitRate()) {
             policy.setMaxCommitRate(settings.getMaxCommitRate());
+        }
+        if (settings.hasReadOnly()) {
+            policy.setReadOnly(settings.getReadOnly());
         }
         return policy.build();
     }

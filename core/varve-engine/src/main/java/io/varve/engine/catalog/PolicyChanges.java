@@ -39,14 +39,12 @@ final class PolicyChanges {
         SetPolicy change = request.getSetPolicy();
         Map<FieldDescriptor, Object> values =
                 change.getRemove() ? Map.of() : change.getSettings().getAllFields();
-        SettingChange record = SettingChange.newBuilder()
-                .setLogPosition(decision.getLogPosition())
-                .build();
+
         for (FieldDescriptor setting : PolicySettings.getDescriptor().getFields()) {
             if (!change.getRemove() && !values.containsKey(setting)) {
                 continue;
             }
-            byte[] key = Keys.append(Bytes.concat(KEY_PREFIX, policyKey), setting.getNumber());
+            byte[] key = encodeKey(policyKey, setting);
             SettingChange last = CHANGES.get(decision.getView(), key);
             if (last != null
                     && last.getLogPosition() > observedPosition
@@ -57,7 +55,27 @@ final class PolicyChanges {
                         "Another call changed policy setting %s at log position %d, after position %d, which this call saw"
                                 .formatted(setting.getName(), last.getLogPosition(), observedPosition));
             }
-            CHANGES.put(decision.getBatch(), key, record);
+            putChange(decision, key);
         }
+    }
+
+    /** Records a change of every setting. */
+    static void recordReplacement(Decision decision, byte[] policyKey) {
+        PolicySettings.getDescriptor()
+                .getFields()
+                .forEach(setting -> putChange(decision, encodeKey(policyKey, setting)));
+    }
+
+    private static void putChange(Decision decision, byte[] key) {
+        CHANGES.put(
+                decision.getBatch(),
+                key,
+                SettingChange.newBuilder()
+                        .setLogPosition(decision.getLogPosition())
+                        .build());
+    }
+
+    private static byte[] encodeKey(byte[] policyKey, FieldDescriptor setting) {
+        return Keys.append(Bytes.concat(KEY_PREFIX, policyKey), setting.getNumber());
     }
 }

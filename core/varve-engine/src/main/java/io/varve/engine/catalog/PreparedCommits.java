@@ -18,6 +18,10 @@ public final class PreparedCommits {
 
     /** Returns the lowest block id that no version of {@code database} has. Entries from it on are not references. */
     static long getFirstUncommittedId(DatabaseEntry database) {
+        if (database.hasPendingUpdate()) {
+            // The blocks of an update are registered as they arrive.
+            return database.getPendingUpdate().getSource().getNextBlockId();
+        }
         return database.hasPreparedCommit()
                 ? database.getPreparedCommit().getFirstBlockId()
                 : database.getNextBlockId();

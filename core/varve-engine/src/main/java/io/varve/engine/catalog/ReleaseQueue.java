@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.DeferredRepacks;
 import io.varve.engine.block.Relocations;
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.Deferral;
 import io.varve.engine.format.ReleaseEntry;
 import io.varve.engine.index.Cursor;
@@ -84,12 +85,17 @@ public final class ReleaseQueue {
 
         ReleaseEntry entry = RELEASES.parseValue(cursor.getValue());
         Map<Family, Long> deletedBytes = new EnumMap<>(Family.class);
+        DatabaseEntry database = requireNonNull(Databases.findEntry(view, name));
+        // The entry does not describe what an unfinished import or update has written, so the scan waits for its end.
+        if (database.hasPendingImport() || database.hasPendingUpdate()) {
+            return Optional.of(new Step(name, false, deletedBytes));
+        }
         // An open pack may hold expired blocks, and is not registered until it is closed.
         if (decision.hasOpenPackUpTo(entry.getLogPosition())) {
             decision.closePacks();
             return Optional.of(new Step(name, true, deletedBytes));
         }
-        GarbageScan scan = new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name)));
+        GarbageScan scan = new GarbageScan(view, name, database);
         GarbageScan.Page page = scan.readPage(DatabaseFamily.RELEASED, entry.getContinuation(), maxEntryCount);
         List<BlockObject> unregistered =
                 Relocations.releaseBlocks(decision, scan.getLocations(page.entries()), findDeferral(view, name, entry));

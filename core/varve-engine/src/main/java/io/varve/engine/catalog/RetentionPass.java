@@ -58,6 +58,7 @@ public record RetentionPass(int shard, long startMillis, long endMillis, boolean
             DatabaseEntry database = Databases.DATABASES.parseValue(cursor.getValue());
             PolicyEntry policy = Policies.resolvePolicy(view, name);
             if (!database.getDropped()
+                    && !database.hasPendingUpdate()
                     && Retention.getHorizon(database) < database.getVersion()
                     && isDue(view, name, database, policy)) {
                 Request expiry = Request.newBuilder()

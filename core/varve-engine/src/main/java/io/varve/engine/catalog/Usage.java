@@ -76,7 +76,7 @@ public final class Usage {
      */
     static UsageEntry.Builder importUsage(DatabaseEntry restored, PendingImport pending) {
         UsageEntry.Builder usage = getUsage(restored).toBuilder().clearQuotaTimeUs();
-        if (!pending.hasDroppedEntry()) {
+        if (!DatabaseImport.isOwnRestore(pending)) {
             return usage.clearReadCount()
                     .clearRewriteGrowthBytes()
                     .setInheritedCommitCount(restored.getVersion() - restored.getFirstVersion());
@@ -87,6 +87,21 @@ public final class Usage {
                 : usage.setReadCount(Math.max(
                                 usage.getReadCount(), dropped.getUsage().getReadCount()))
                         .setInheritedCommitCount(dropped.getUsage().getInheritedCommitCount());
+    }
+
+    /** Returns the usage of {@code database} after an update has added {@code versionCount} versions, which its source has counted. */
+    static UsageEntry.Builder inheritCommits(DatabaseEntry database, long versionCount) {
+        UsageEntry usage = getUsage(database);
+        return usage.toBuilder().setInheritedCommitCount(usage.getInheritedCommitCount() + versionCount);
+    }
+
+    /** Counts the blocks that an update adds to {@code database}. */
+    static void addCopiedBytes(Decision decision, String name, DatabaseEntry database, long byteCount) {
+        if (byteCount > 0) {
+            UsageEntry.Builder usage = getUsage(database).toBuilder();
+            addStoredBytes(usage, byteCount);
+            putUsage(decision, name, database, usage);
+        }
     }
 
     /** Call this after any change of the replaced bytes of {@code usage}, which it marks as valid. */

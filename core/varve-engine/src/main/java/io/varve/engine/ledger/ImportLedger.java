@@ -6,12 +6,13 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.RestoredDatabases;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.Manifest;
+import java.util.List;
 
 /** The ledger entries of one database, as an import of its backup uses them. */
 public record ImportLedger(Decision decision, String database) implements DatabaseImport.Ledger {
     @Override
-    public void recordUnknownOutcome(RequestId id) {
-        RequestLedger.recordUnknownOutcome(decision.getBatch(), database, id);
+    public void recordUnknownOutcomes(List<RequestId> ids) {
+        RequestLedger.importUnknownOutcomes(decision, database, ids);
     }
 
     @Override

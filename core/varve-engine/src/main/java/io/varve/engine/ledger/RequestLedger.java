@@ -20,6 +20,7 @@ import io.varve.protocol.v1.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,18 @@ public final class RequestLedger {
     /** Records that the source of a restored database may have decided {@code id}, which then never runs (R8). */
     public static void recordUnknownOutcome(WriteBatch batch, String database, RequestId id) {
         putEntry(batch, database, id, UNKNOWN_OUTCOME);
+    }
+
+    /** Like {@link #recordUnknownOutcome}, but keeps a result. A refusal is replaced, because the source may have committed its id. */
+    static void importUnknownOutcomes(Decision decision, String database, List<RequestId> ids) {
+        List<byte[]> keys = ids.stream().map(id -> encodeKey(database, id)).toList();
+        decision.getView().prefetchKeys(Family.LEDGER, keys);
+        for (byte[] key : keys) {
+            LedgerEntry entry = LEDGER.get(decision.getView(), key);
+            if (entry == null || (entry.getResponse().hasFailure() && !entry.equals(UNKNOWN_OUTCOME))) {
+                LEDGER.put(decision.getBatch(), key, UNKNOWN_OUTCOME);
+            }
+        }
     }
 
     /** Scans newest first. */

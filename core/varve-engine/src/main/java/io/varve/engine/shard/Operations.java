@@ -2,6 +2,7 @@ package io.varve.engine.shard;
 
 import io.varve.engine.catalog.Blocks;
 import io.varve.engine.catalog.Committer;
+import io.varve.engine.catalog.CopyState;
 import io.varve.engine.catalog.DatabaseImport;
 import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.ErasureQueue;
@@ -10,6 +11,8 @@ import io.varve.engine.catalog.History;
 import io.varve.engine.catalog.Holds;
 import io.varve.engine.catalog.Offsets;
 import io.varve.engine.catalog.Policies;
+import io.varve.engine.catalog.ReadOnly;
+import io.varve.engine.catalog.RestorePlans;
 import io.varve.engine.catalog.Restorer;
 import io.varve.engine.catalog.Tables;
 import io.varve.engine.catalog.Tags;
@@ -33,6 +36,7 @@ import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.UpdateStep;
 import io.varve.storage.StorageException;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
@@ -46,12 +50,17 @@ final class Operations {
     private Operations() {}
 
     static Response decideMutation(Decision decision, Request request) {
-        DatabaseImport.checkAdmission(decision.getView(), request);
+        CopyState copy = CopyState.readState(decision.getView(), request.getDatabase());
+        copy.checkAdmission(request);
         if (request.hasResolve()) {
-            return OUTCOMES.resolveOutcome(decision, request);
+            return copy.checkResolution(OUTCOMES.resolveOutcome(decision, request));
         }
         Response response = Deduplicator.executeOnce(
-                decision, request, StoredTransactionOutcomes.INSTANCE, Operations::executeMutation);
+                decision, request, StoredTransactionOutcomes.INSTANCE, (sameDecision, sameRequest) -> {
+                    copy.checkExecution(request);
+                    ReadOnly.checkRequest(decision.getView(), request);
+                    return executeMutation(decision, request);
+                });
         // R10: a later fence may exempt the transaction's owner, and must not revive a commit that was superseded.
         boolean isFinalFailure = response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED
                 || Failures.hasCode(response, FailureCode.SUPERSEDED);
@@ -81,8 +90,12 @@ final class Operations {
             case EXPIRE_VERSIONS ->
                 Expiry.expireVersions(decision, request, findMinBaseVersion(decision.getView(), request));
             case SET_POLICY -> Policies.setPolicy(decision, request);
-            case RESTORE_PAGE ->
-                DatabaseImport.restorePage(decision, request, new ImportLedger(decision, request.getDatabase()));
+            case RESTORE_PAGE -> {
+                if (request.getRestorePage().getUpdate().getKind() == UpdateStep.Kind.BEGIN) {
+                    Transactions.abortAllTransactions(decision, request.getDatabase());
+                }
+                yield DatabaseImport.restorePage(decision, request, new ImportLedger(decision, request.getDatabase()));
+            }
             case CREATE_DATABASE -> Databases.createDatabase(decision, request);
             case DROP_DATABASE -> {
                 Transactions.abortAllTransactions(decision, request.getDatabase());
@@ -110,6 +123,7 @@ final class Operations {
             case LIST_BLOCKS -> Blocks.listBlocks(query, request);
             case READ_BLOCK -> Blocks.locateBlock(query, request);
             case LIST_DATABASES -> Databases.listDatabases(query, request);
+            case PLAN_RESTORE -> RestorePlans.getPlan(query, request);
             case GET_USAGE -> Databases.getUsage(query, request);
             case LIST_POLICIES -> Policies.listPolicies(query, request);
             case GET_TRANSACTION -> TransactionQueries.getTransaction(query, request);
@@ -123,7 +137,7 @@ final class Operations {
     /** The commits of a backup all appear with its last page. Until then they are not found, which is not final. */
     private static Response getOutcome(Query query, Request request) {
         query.requireWholeLog();
-        return DatabaseImport.isImportingOutcomes(query.getView(), request.getDatabase())
+        return CopyState.readState(query.getView(), request.getDatabase()).isImportingOutcomes()
                 ? Response.newBuilder()
                         .setOutcome(OutcomeReport.newBuilder().setState(OutcomeReport.State.NOT_FOUND))
                         .build()

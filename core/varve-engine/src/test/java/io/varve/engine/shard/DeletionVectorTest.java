@@ -409,7 +409,7 @@ class DeletionVectorTest extends BackupTestBase {
         return request;
     }
 
-    private static ByteString encodeHeader(int rowCount) {
+    static ByteString encodeHeader(int rowCount) {
         return ByteString.copyFrom(ByteBuffer.allocate(BlockHeader.BYTES)
                 .putInt(BlockHeader.MARKER)
                 .putInt(rowCount)

@@ -48,12 +48,14 @@ public final class Authorizer {
                     FailureCode.PERMISSION_DENIED,
                     "Token '" + grant.name() + "' lacks the admin permission on all databases, which policies require");
         }
-        if (request.hasRestorePage() && !grant.coversAllDatabases()) {
+        if ((request.hasRestorePage() || request.hasPlanRestore()) && !grant.coversAllDatabases()) {
             // A page holds raw index entries, so a tenant must not be able to send one.
             return Failures.newResponse(
                     FailureCode.PERMISSION_DENIED,
-                    "Token '%s' lacks the admin permission on all databases, which restore_page requires"
-                            .formatted(grant.name()));
+                    "Token '%s' lacks the admin permission on all databases, which %s requires"
+                            .formatted(
+                                    grant.name(),
+                                    request.getOperationCase().name().toLowerCase(Locale.ROOT)));
         }
         Permission required = getRequiredPermission(request.getOperationCase());
         if (request.hasGetClusterStatus()
@@ -129,7 +131,7 @@ public final class Authorizer {
             case COMMIT_ROWS, ENCODE_ROWS, CHANGE_SCHEMA -> Permission.WRITE;
             case READ_ROWS, PLAN_SCAN, PLAN_UPSERT, COPY_ROWS, PLAN_CHANGES, GET_USAGE -> Permission.READ;
             case SET_POLICY, LIST_POLICIES -> Permission.ADMIN;
-            case RESTORE_PAGE -> Permission.ADMIN;
+            case RESTORE_PAGE, PLAN_RESTORE -> Permission.ADMIN;
             case PEER -> Permission.NODE;
         };
     }

@@ -36,6 +36,7 @@ public final class MutationDetector {
             FinalOutcomeTest.class,
             DelayedRemovalTest.class,
             ReadLeaseTest.class,
+            CopyScenarioTest.class,
             MarkScenarioTest.class,
             RetentionScenarioTest.class,
             PackScenarioTest.class,

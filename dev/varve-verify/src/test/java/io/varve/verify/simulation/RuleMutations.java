@@ -39,7 +39,8 @@ final class RuleMutations {
                 .hasSameElementsAs(Stream.concat(
                                 IntStream.concat(
                                                 IntStream.rangeClosed(1, 19),
-                                                IntStream.of(30, 33, 34, 37, 40, 42, 43, 44, 53, 60, 61, 62, 63, 86))
+                                                IntStream.of(
+                                                        30, 33, 34, 37, 40, 42, 43, 44, 53, 60, 61, 62, 63, 86, 88, 89))
                                         .mapToObj(number -> "R" + number),
                                 IntStream.concat(IntStream.rangeClosed(1, 16), IntStream.of(19, 20))
                                         .mapToObj(number -> "S" + number))

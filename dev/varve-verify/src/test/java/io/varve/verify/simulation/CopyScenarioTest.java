@@ -1,0 +1,113 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.client.Database;
+import io.varve.client.RejectedException;
+import io.varve.client.RequestIdentity;
+import io.varve.client.Snapshot;
+import io.varve.client.VarveClient;
+import io.varve.engine.backup.Backup;
+import io.varve.engine.backup.BackupProgress;
+import io.varve.engine.backup.CopyUpdater;
+import io.varve.engine.backup.DatabaseRestore;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.PolicySettings;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RestorePage;
+import io.varve.protocol.v1.RestorePlan;
+import io.varve.protocol.v1.SetPolicy;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.memory.MemoryObjectStore;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Updates of a copy (R88) and read-only databases (R89), through the client. */
+final class CopyScenarioTest extends ScenarioTestBase {
+    private static final String STAGING = "staging";
+
+    private final VarveClient client = newClient("operator").build();
+    private final BackupProgress progress = new BackupProgress(byteCount -> {});
+
+    @Test
+    void stagingCopyWithOwnCommitGetsNewVersionNumbers() {
+        await(newCommit(database, "a").commitAsync());
+        updateCopy(createBackup(), STAGING);
+        Database staging = client.getDatabase(STAGING);
+        await(newCommit(staging, "trial").commitAsync());
+        await(newCommit(database, "b").commitAsync());
+
+        updateCopy(createBackup(), STAGING);
+
+        Snapshot snapshot = await(staging.getSnapshotAsync());
+        assertThat(snapshot.getVersion()).isEqualTo(5);
+        assertThat(readTable(snapshot)).containsExactly("a", "b");
+    }
+
+    @Test
+    void readOnlyDatabaseReplaysAndRefuses() {
+        await(newCommit(database, "a").idempotencyKey("a").commitAsync());
+        Request change = Request.newBuilder()
+                .setDatabase(DATABASE)
+                .setRequestId(RequestId.generate(environment.currentTimeMillis(), environment.getRandom())
+                        .toString())
+                .setLogPosition(0)
+                .setSetPolicy(SetPolicy.newBuilder()
+                        .setSettings(PolicySettings.newBuilder().setReadOnly(true)))
+                .build();
+        await(cluster.getNetwork()
+                .connect(worker)
+                .send(findLeader().getAddress(), change, Duration.ofMinutes(1).toNanos()));
+
+        assertThat(await(newCommit(database, "a").idempotencyKey("a").commitAsync())
+                        .replayed())
+                .isTrue();
+        assertThatThrownBy(() -> await(newCommit(database, "b").commitAsync()))
+                .isInstanceOf(RejectedException.class)
+                .hasMessageContaining("read-only");
+    }
+
+    @Test
+    void copyWithoutFinalVersionCancelsNoKey() {
+        ObjectStore backup = createBackup();
+        await(client.dropDatabaseAsync(DATABASE));
+        updateCopy(backup, DATABASE);
+
+        assertThatThrownBy(() -> await(database.resolveAsync(RequestIdentity.ofIdempotencyKey("job"))))
+                .hasMessageContaining("final version");
+    }
+
+    private ObjectStore createBackup() {
+        ObjectStore backup = new MemoryObjectStore();
+        await(Backup.createBackup(cluster.getStoredObjects(), backup, DATABASE, environment, progress));
+        return backup;
+    }
+
+    private void updateCopy(ObjectStore backup, String name) {
+        CopyUpdater.Target target = new CopyUpdater.Target() {
+            @Override
+            public CompletableFuture<RestorePlan> planRestore(String copy, RestorePage firstPage) {
+                return client.planRestoreAsync(copy, firstPage);
+            }
+
+            @Override
+            public CompletableFuture<Long> sendStep(String copy, RestorePage page) {
+                return client.sendUpdateStepAsync(copy, page);
+            }
+
+            @Override
+            public CompletableFuture<?> dropStagingCopy(String copy, RestorePlan plan) {
+                return client.forceDropDatabaseAsync(copy, plan.getVersion());
+            }
+        };
+        await(CopyUpdater.updateDatabase(
+                backup,
+                null,
+                new DatabaseRestore.Destination("", name, client::restorePageAsync),
+                target,
+                environment,
+                progress));
+    }
+}
