@@ -9,6 +9,7 @@ Release 0.3.0 had tried the load once, on 44 machines after a ramp of 10 s. It a
 1. **A slice.** What does one small machine carry as a host, a leader and a simulator, and what limits it? The answer sizes the full run. 24 hosts and 4 simulators get 8% of the load, so each has its full-size share.
 2. **The full load.** Do 300 hosts carry 40,000 commits/s of 64 KiB on 12,000 shared databases with default options, and where does the time go?
 3. **The full load again,** after each set of fixes. Does it hold for five minutes, and with a leader preempted every 10 s? The ramp from few leaders to a hundred, 2,400 clients on every leader and dozens of store servers occur only at this size.
+4. **Three runs of the release.** Do both targets hold in each of three fully verified runs? What do a tenth of the nodes that freeze and die at once, and a partition of a tenth of the hosts, cost the others? One run each had answered only the first part, and a smaller cluster has neither the fan-in nor the gossip of 300 hosts.
 
 ## The machines
 
