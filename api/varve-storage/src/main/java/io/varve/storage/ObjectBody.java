@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectBody {
     private final List<ByteBuffer> parts;
 
-    /** The bodies that this one concatenates, if any. */
+    /** The bodies that this one concatenates, if its checksum must still be derived from theirs. */
     private final List<ObjectBody> sources;
 
     private final @Nullable Runnable releaseListener;
@@ -58,12 +58,33 @@ public final class ObjectBody {
         return body;
     }
 
+    /** Like {@link #of(ByteBuffer)}, for content whose CRC-32C is known. */
+    public static ObjectBody of(ByteBuffer bytes, int checksum) {
+        ObjectBody body = of(bytes);
+        body.checksum = checksum;
+        return body;
+    }
+
     /** Returns the concatenation of {@code bodies}, which takes over one reference to each. Its checksum is derived from theirs. */
     public static ObjectBody concatenateBodies(List<ObjectBody> bodies) {
-        List<ObjectBody> sources = List.copyOf(bodies);
-        List<ByteBuffer> parts = new ArrayList<>();
-        sources.forEach(source -> parts.addAll(source.parts));
-        return new ObjectBody(parts, sources, () -> sources.forEach(ObjectBody::release));
+        // A segment has hundreds of small blocks. Visiting them again on other threads would miss the CPU's caches each
+        // time.
+        List<ByteBuffer> parts = new ArrayList<>(bodies.size());
+        List<ObjectBody> pooledBodies = new ArrayList<>();
+        boolean hasChecksums = true;
+        for (ObjectBody body : bodies) {
+            body.parts.forEach(parts::add);
+            hasChecksums &= body.checksum != null;
+            if (body.releaseListener == null) {
+                body.release();
+            } else {
+                pooledBodies.add(body);
+            }
+        }
+        ObjectBody result = new ObjectBody(
+                parts, hasChecksums ? List.of() : List.copyOf(bodies), () -> pooledBodies.forEach(ObjectBody::release));
+        result.checksum = hasChecksums ? combineChecksums(bodies) : null;
+        return result;
     }
 
     public int getSize() {
@@ -79,7 +100,7 @@ public final class ObjectBody {
     public int getChecksum() {
         Integer result = checksum;
         if (result == null) {
-            result = sources.isEmpty() ? computeChecksum() : combineSourceChecksums();
+            result = sources.isEmpty() ? computeChecksum() : combineChecksums(sources);
             checksum = result;
         }
         return result;
@@ -91,7 +112,7 @@ public final class ObjectBody {
         return (int) crc.getValue();
     }
 
-    private int combineSourceChecksums() {
+    private static int combineChecksums(List<ObjectBody> sources) {
         int result = 0;
         for (ObjectBody source : sources) {
             result = Checksums.combineChecksums(result, source.getChecksum(), source.size);

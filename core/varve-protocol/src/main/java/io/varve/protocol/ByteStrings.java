@@ -30,8 +30,9 @@ public final class ByteStrings {
     }
 
     /** Returns {@code bytes} as a buffer with an accessible array, which the caller must not change. It starts at position zero. */
-    static ByteBuffer viewAsArray(ByteString bytes) {
-        List<ByteBuffer> parts = listBuffers(List.of(bytes));
+    public static ByteBuffer viewAsArray(ByteString bytes) {
+        List<ByteBuffer> parts = new ArrayList<>(1);
+        visitParts(bytes, parts::add);
         return parts.size() == 1 && parts.get(0).hasArray()
                 ? parts.get(0).slice()
                 : ByteBuffer.wrap(bytes.toByteArray());

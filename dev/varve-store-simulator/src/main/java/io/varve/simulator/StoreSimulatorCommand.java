@@ -72,6 +72,10 @@ public final class StoreSimulatorCommand implements Callable<Integer> {
                     "Keeps the body of one in N block objects, and discards the others after 10 s. Default: ${DEFAULT-VALUE}.")
     int bodySampleInterval = 1;
 
+    // It kept 5.3 GB of precompressed blocks in 0.32 GB, and every byte stays readable. It is off because other content
+    // does not repeat,
+    // and then only costs CPU time and heap. Turn it on for long runs with --precompressed, as bench machine does
+    // (journal/many-machines.md).
     @Option(names = "--deduplicate", description = "Keeps the repeated parts of segments and block objects once.")
     boolean deduplicatesBodies;
 

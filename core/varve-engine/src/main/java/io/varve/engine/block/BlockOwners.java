@@ -20,7 +20,7 @@ final class BlockOwners {
 
     /** Returns the field {@code owners} for an object whose blocks have {@code owners}. */
     static List<Integer> encodeOwners(List<Integer> owners) {
-        return owners.stream().distinct().count() == 1 ? owners.subList(0, 1) : owners;
+        return !owners.isEmpty() && owners.stream().allMatch(owners.get(0)::equals) ? owners.subList(0, 1) : owners;
     }
 
     static int getOwner(ObjectEntry entry, int blockIndex) {

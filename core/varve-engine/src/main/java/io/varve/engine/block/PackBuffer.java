@@ -3,6 +3,7 @@ package io.varve.engine.block;
 import static com.google.common.base.Preconditions.checkState;
 import static io.varve.engine.flow.ChunkPool.CHUNK_BYTES;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.varve.engine.flow.ChunkPool;
 import io.varve.engine.flow.ChunkPool.Chunk;
@@ -15,6 +16,7 @@ import io.varve.storage.Checksums;
 import io.varve.storage.ObjectBody;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +29,11 @@ final class PackBuffer {
     /** Joining smaller blocks for each write of their segment costs less than sending each as a separate buffer. */
     private static final int MIN_SHARED_BLOCK_BYTES = 16 << 10;
 
+    private static final int INITIAL_BLOCK_CAPACITY = 16;
+
     final long position;
     final String name;
-    final List<Integer> blockSizes = new ArrayList<>();
-    final List<Integer> owners = new ArrayList<>();
-    final Map<String, Integer> bytesByDatabase = new HashMap<>();
+    int blockCount;
     int checksumSum;
     int byteCount;
 
@@ -39,6 +41,11 @@ final class PackBuffer {
     private final RecentBlocks recentBlocks;
     private final List<Chunk> chunks = new ArrayList<>();
     private int checksum;
+
+    // By block. A map by database would cost each commit several cache misses.
+    private int[] blockSizes = new int[INITIAL_BLOCK_CAPACITY];
+    private int[] owners = new int[INITIAL_BLOCK_CAPACITY];
+    private String[] databases = new String[INITIAL_BLOCK_CAPACITY];
 
     PackBuffer(OpenPack pack, MemoryPool memoryPool) {
         this.position = pack.position();
@@ -60,14 +67,12 @@ final class PackBuffer {
         List<ObjectBody> blocks = new ArrayList<>(decision.getInlineBlocks().size());
         decision.getInlineBlocks().forEach(block -> blocks.add(addBlock(decision.getInlineDatabase(), owner, block)));
         checksumSum += decision.getInlineChecksumSum();
-        bytesByDatabase.merge(decision.getInlineDatabase(), byteCount - expected.byteCount(), Integer::sum);
         return blocks;
     }
 
     private ObjectBody addBlock(String database, int owner, Decision.InlineBlock block) {
         ByteString data = block.data();
-        owners.add(owner);
-        blockSizes.add(data.size());
+        recordBlock(database, owner, data.size());
         checksum = Checksums.combineChecksums(checksum, block.checksum(), data.size());
         int startOffset = byteCount;
         for (int offset = 0; offset < data.size(); ) {
@@ -81,11 +86,38 @@ final class PackBuffer {
             byteCount += length;
         }
         if (data.size() < MIN_SHARED_BLOCK_BYTES) {
-            return ObjectBody.of(ByteStrings.listBuffers(List.of(data)), block.checksum(), () -> {});
+            return ObjectBody.of(ByteStrings.viewAsArray(data), block.checksum());
         }
         ObjectBody body = shareBytes(startOffset, block.checksum());
         recentBlocks.addBlock(new RecentBlocks.Key(database, block.contentHash(), data.size(), block.checksum()), body);
         return body;
+    }
+
+    private void recordBlock(String database, int owner, int size) {
+        if (blockCount == blockSizes.length) {
+            blockSizes = Arrays.copyOf(blockSizes, 2 * blockCount);
+            owners = Arrays.copyOf(owners, 2 * blockCount);
+            databases = Arrays.copyOf(databases, 2 * blockCount);
+        }
+        blockSizes[blockCount] = size;
+        owners[blockCount] = owner;
+        databases[blockCount++] = database;
+    }
+
+    List<Integer> getBlockSizes() {
+        return Ints.asList(blockSizes).subList(0, blockCount);
+    }
+
+    List<Integer> getOwners() {
+        return Ints.asList(owners).subList(0, blockCount);
+    }
+
+    Map<String, Integer> sumBytesByDatabase() {
+        Map<String, Integer> bytesByDatabase = new HashMap<>();
+        for (int index = 0; index < blockCount; index++) {
+            bytesByDatabase.merge(databases[index], blockSizes[index], Integer::sum);
+        }
+        return bytesByDatabase;
     }
 
     /** Returns the bytes from {@code startOffset} on. They retain only their own chunks, so a stalled write cannot keep a whole pack. */

@@ -148,7 +148,7 @@ public final class Packer implements OpenPacks {
     }
 
     private boolean isFull(PackBuffer pack) {
-        if (pack.byteCount >= maxPackBytes || pack.blockSizes.size() >= FULL_PACK_BLOCK_COUNT) {
+        if (pack.byteCount >= maxPackBytes || pack.blockCount >= FULL_PACK_BLOCK_COUNT) {
             return true;
         }
         return pack.byteCount >= maxPackBytes / MIN_PACK_DIVISOR
@@ -162,7 +162,7 @@ public final class Packer implements OpenPacks {
     }
 
     private void recordBusyDatabases(PackBuffer fullPack) {
-        fullPack.bytesByDatabase.forEach((database, byteCount) -> {
+        fullPack.sumBytesByDatabase().forEach((database, byteCount) -> {
             if (hasFilledPackByDatabase.containsKey(database)
                     || (byteCount
                                     >= Math.max(fullPack.byteCount, maxPackBytes / MIN_PACK_DIVISOR)
@@ -183,7 +183,7 @@ public final class Packer implements OpenPacks {
     private void closePack(String key) {
         PackBuffer pack = requireNonNull(buffersByDatabase.remove(key));
         WriteBatch registration = new WriteBatch();
-        BlockRegistry.registerPack(registration, pack.name, pack.blockSizes, pack.owners, pack.checksumSum);
+        BlockRegistry.registerPack(registration, pack.name, pack.getBlockSizes(), pack.getOwners(), pack.checksumSum);
         appendRegistration(registration, pack.position);
         PackIdentity identity = new PackIdentity(pack.name, writer.getStreamId(), pack.byteCount);
         // Until the registration is durable, a successor can give the same name to other blocks.

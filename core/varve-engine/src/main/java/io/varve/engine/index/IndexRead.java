@@ -149,10 +149,32 @@ final class IndexRead<T> implements IndexView {
     @Override
     public @Nullable ByteString get(Family family, byte[] key) {
         checkRunning();
+        recordRead(family, key);
+        return findValue(family, key);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The cached value is a result of the same decoder.
+    public <V> @Nullable V getDecoded(Family family, byte[] key, Function<ByteString, V> decoder) {
+        checkRunning();
+        SingletonCache cache = SingletonCache.isSingleton(family, key) ? index.activeTable.singletons : null;
+        SingletonCache.Entry cached = cache == null ? null : cache.findEntry(family, key, decoder);
+        if (cached != null) {
+            recordRead(family, key);
+            return (V) cached.value();
+        }
+        ByteString bytes = get(family, key);
+        V value = bytes == null ? null : decoder.apply(bytes);
+        if (cache != null) {
+            cache.putEntry(key, new SingletonCache.Entry(family, decoder, value));
+        }
+        return value;
+    }
+
+    private void recordRead(Family family, byte[] key) {
         if (attemptReads != null) {
             attemptReads.add(() -> findValue(family, key));
         }
-        return findValue(family, key);
     }
 
     private @Nullable ByteString findValue(Family family, byte[] key) {

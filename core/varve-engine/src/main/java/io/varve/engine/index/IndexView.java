@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.flow.QueuedWork;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public interface IndexView {
     /** Returns the value of {@code key}, or null. The value shares a larger buffer, so copy it to retain it long. */
     @Nullable
     ByteString get(Family family, byte[] key);
+
+    /** Like {@link #get}, with the result of {@code decoder}. That must be immutable, because later calls may return it again. */
+    <V> @Nullable V getDecoded(Family family, byte[] key, Function<ByteString, V> decoder);
 
     Cursor scan(Family family, byte[] fromInclusive, byte[] toExclusive);
 

@@ -1,5 +1,6 @@
 package io.varve.engine.index;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.engine.format.IndexManifest;
@@ -87,6 +88,10 @@ public final class IndexWriter implements AutoCloseable {
      * table stay visible until it is flushed. The fact that makes them obsolete must already be durable.
      */
     public void discardFrom(Family family, byte[] key) {
+        checkArgument(
+                family.access != Family.Access.RESIDENT,
+                "Family %s has cached values, so it allows no discard",
+                family);
         writer.discardFrom(family, key.clone());
     }
 

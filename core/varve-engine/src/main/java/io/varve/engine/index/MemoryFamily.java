@@ -9,12 +9,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemoryFamily {
     /** The approximate size of the array elements for one key. */
-    private static final long BYTES_PER_KEY = 40;
+    static final long BYTES_PER_KEY = 40;
 
     private static final int INITIAL_CAPACITY = 8;
 
-    private final Arena arena = new Arena();
-    private final IndexEntry match = new IndexEntry();
+    private final Arena arena;
     private final KeyOrder order = new KeyOrder(this);
 
     /** Open addressing. A slot is zero, or 32 bits of the key's hash followed by its number plus one. */
@@ -28,34 +27,38 @@ final class MemoryFamily {
 
     private int keyCount;
 
-    /** Makes a copy of {@code record}, which was decoded at {@code offset}, the latest for its key. */
-    void putRecord(IndexEntry record, int offset) {
-        long address = arena.appendRecord(record.buffer, offset, record.position - offset);
+    MemoryFamily(Arena arena) {
+        this.arena = arena;
+    }
+
+    /**
+     * Makes {@code record}, whose copy is at {@code address} of the arena, the latest for its key. Returns whether that key is new. It
+     * overwrites {@code match}.
+     */
+    boolean putRecord(IndexEntry record, long address, IndexEntry match) {
         if (2 * keyCount == slots.length) {
             doubleCapacity();
         }
         long hash = record.hashKey();
-        int slotIndex = findSlot(record.keyBytes, record.keyOffset, record.keyLength, (int) hash);
-        if (slots[slotIndex] == 0) {
+        int slotIndex = findSlot(record.keyBytes, record.keyOffset, record.keyLength, (int) hash, match);
+        boolean isNew = slots[slotIndex] == 0;
+        if (isNew) {
             groupHashes[keyCount] = hashGroup(record.keyBytes, record.keyOffset, record.keyLength);
             keyCount++;
             slots[slotIndex] = (hash << Integer.SIZE) | keyCount;
         }
         addresses[(int) slots[slotIndex] - 1] = address;
+        return isNew;
     }
 
-    /** Returns the entry for {@code key}, which is valid until the next call of this object. */
     @Nullable
     IndexEntry findEntry(byte[] key, long hash) {
-        return slots[findSlot(key, 0, key.length, (int) hash)] == 0 ? null : match;
+        IndexEntry match = new IndexEntry();
+        return slots[findSlot(key, 0, key.length, (int) hash, match)] == 0 ? null : match;
     }
 
     KeyOrder getOrder() {
         return order;
-    }
-
-    long getSizeBytes() {
-        return arena.getSize() + keyCount * BYTES_PER_KEY;
     }
 
     int getKeyCount() {
@@ -84,8 +87,8 @@ final class MemoryFamily {
         return (int) ByteArrays.hashKey(bytes, offset, groupLength);
     }
 
-    /** Returns the index of the key's slot, with {@link #match} pointing at its entry, or that of a free slot. */
-    private int findSlot(byte[] bytes, int offset, int length, int hash) {
+    /** Returns the index of the key's slot, with {@code match} pointing at its entry, or that of a free slot. */
+    private int findSlot(byte[] bytes, int offset, int length, int hash, IndexEntry match) {
         int mask = slots.length - 1;
         int index = hash & mask;
         for (; slots[index] != 0; index = (index + 1) & mask) {

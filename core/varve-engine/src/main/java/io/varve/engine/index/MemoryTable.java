@@ -1,19 +1,22 @@
 package io.varve.engine.index;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
-import java.util.EnumMap;
-import java.util.Map;
-
-/** The records applied since a freeze. It holds no object per entry, so the garbage collector has little to trace. */
+/**
+ * The records applied since a freeze. It holds no object per entry, so the garbage collector has little to trace.
+ *
+ * <p>A node has too many tables for the CPU's caches, so each object on the way to a record costs a read of main memory. That is why all
+ * families share one arena, and are found in an array (journal/peak.md).
+ */
+@SuppressWarnings("EnumOrdinal")
 final class MemoryTable {
-    private final Map<Family, MemoryFamily> families = new EnumMap<>(Family.class);
-    private long sizeBytes;
+    /** Reflects this table and all older state, so only that of the active table is valid. */
+    final SingletonCache singletons = new SingletonCache();
 
-    MemoryTable() {
-        Family.ALL.forEach(family -> families.put(family, new MemoryFamily()));
-    }
+    private final Arena arena = new Arena();
+    private final MemoryFamily[] families =
+            Family.ALL.stream().map(family -> new MemoryFamily(arena)).toArray(MemoryFamily[]::new);
+    private long keyCount;
 
     /** Applies all records in the first {@code length} of {@code bytes}, or none if they are malformed. */
     void applyRecords(byte[] bytes, int length) {
@@ -25,20 +28,20 @@ final class MemoryTable {
             checkArgument(
                     record.position <= length, "Index record at offset %s of %s bytes is truncated", offset, length);
         }
+        IndexEntry match = new IndexEntry();
         for (int offset = 0; offset < length; offset = record.position) {
-            MemoryFamily family = getFamily(Family.fromCode(bytes[offset]));
             record.decodeRecord(bytes, offset + 1);
-            sizeBytes -= family.getSizeBytes();
-            family.putRecord(record, offset + 1);
-            sizeBytes += family.getSizeBytes();
+            long address = arena.appendRecord(bytes, offset + 1, record.position - offset - 1);
+            keyCount += getFamily(Family.fromCode(bytes[offset])).putRecord(record, address, match) ? 1 : 0;
+            singletons.removeValue(record);
         }
     }
 
     MemoryFamily getFamily(Family family) {
-        return requireNonNull(families.get(family));
+        return families[family.ordinal()];
     }
 
     long getSizeBytes() {
-        return sizeBytes;
+        return arena.getSize() + keyCount * MemoryFamily.BYTES_PER_KEY;
     }
 }

@@ -57,10 +57,14 @@ public final class RequestDigests {
 
     /** Returns whether a staged repetition of {@code request} can be compared only by {@link #digestCommit}. */
     private static boolean needsCommitDigest(Request request) {
-        return request.getCommit().hasTransaction()
-                || request.getCommit().getChangesList().stream()
-                        .flatMap(change -> change.getAddedBlocksList().stream())
-                        .anyMatch(block -> !block.getMetadata().isEmpty());
+        for (TableChange change : request.getCommit().getChangesList()) {
+            for (NewBlock block : change.getAddedBlocksList()) {
+                if (!block.getMetadata().isEmpty()) {
+                    return true;
+                }
+            }
+        }
+        return request.getCommit().hasTransaction();
     }
 
     /** The digest that a plain commit of the staged blocks would have is known if they have no metadata. */

@@ -7,10 +7,8 @@ import io.varve.engine.stream.SegmentTimes;
 import io.varve.engine.stream.StreamChannel;
 import io.varve.engine.stream.StreamWriter;
 import io.varve.protocol.runtime.EventLoop;
-import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +32,7 @@ public final class LogWriter {
     private final StreamChannel channel;
     private final EventLoop eventLoop;
     private final Listener listener;
-    private final NavigableMap<Long, CompletableFuture<Void>> waitersByPosition = new TreeMap<>();
+    private final PositionWaiters waiters;
     private long appendedPosition;
     private volatile long durablePosition;
     private boolean isReleased;
@@ -49,6 +47,7 @@ public final class LogWriter {
         this.listener = listener;
         this.appendedPosition = position;
         this.durablePosition = position;
+        this.waiters = new PositionWaiters(position);
         this.channel = stream.openChannel(shard, epoch, position, new ChannelListener());
     }
 
@@ -139,7 +138,7 @@ public final class LogWriter {
             return CompletableFuture.completedFuture(null);
         }
         return closeCause == null
-                ? waitersByPosition.computeIfAbsent(requiredPosition, ignored -> new CompletableFuture<>())
+                ? waiters.getOrAddWaiter(requiredPosition)
                 : CompletableFuture.failedFuture(closeCause);
     }
 
@@ -147,17 +146,13 @@ public final class LogWriter {
     public void close(LeadershipLostException cause) {
         closeCause = cause;
         appendRelease();
-        while (!waitersByPosition.isEmpty()) {
-            waitersByPosition.pollFirstEntry().getValue().completeExceptionally(cause);
-        }
+        waiters.removeWaiters(appendedPosition, waiter -> waiter.completeExceptionally(cause));
     }
 
     private void advanceDurablePosition(LogSection section) {
         durablePosition = section.getEndPosition();
         listener.onDurable(section);
-        while (!waitersByPosition.isEmpty() && waitersByPosition.firstKey() <= durablePosition) {
-            waitersByPosition.pollFirstEntry().getValue().complete(null);
-        }
+        waiters.removeWaiters(durablePosition, waiter -> waiter.complete(null));
     }
 
     private record DurableSection(LogSection section, SegmentTimes times) {}

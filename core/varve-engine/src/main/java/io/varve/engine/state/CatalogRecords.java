@@ -58,25 +58,29 @@ public final class CatalogRecords {
     }
 
     public static TableDeltaRecord toRecord(TableDelta message) {
-        return TableDeltaRecord.newBuilder()
-                .setTable(message.getTable())
+        // Adding an empty list allocates an array, and most commits have only such lists.
+        TableDeltaRecord.Builder record = TableDeltaRecord.newBuilder();
+        if (message.getRemovedBlockIdsCount() > 0) {
+            record.addAllRemovedBlockIds(message.getRemovedBlockIdsList());
+        }
+        if (message.getMarkedBlockIdsCount() > 0) {
+            record.addAllMarkedBlockIds(message.getMarkedBlockIdsList());
+        }
+        for (int index = 0; index < message.getDeletedRowsCount(); index++) {
+            RowMarks rows = message.getDeletedRows(index);
+            record.addDeletedRows(
+                    RowMarksRecord.newBuilder().setBlockId(rows.getBlockId()).addAllRows(rows.getRowsList()));
+        }
+        return record.setTable(message.getTable())
                 .setFirstBlockId(message.getFirstBlockId())
                 .setAddedBlockCount(message.getAddedBlockCount())
-                .addAllRemovedBlockIds(message.getRemovedBlockIdsList())
                 .setCreated(message.getCreated())
                 .setTruncated(message.getTruncated())
                 .setDropped(message.getDropped())
                 .setMetadataChanged(message.getMetadataChanged())
                 .setInsertedBlockCount(message.getInsertedBlockCount())
-                .addAllMarkedBlockIds(message.getMarkedBlockIdsList())
                 .setMarkedRowCount(message.getMarkedRowCount())
                 .setRowsUnchanged(message.getRowsUnchanged())
-                .addAllDeletedRows(Lists.transform(
-                        message.getDeletedRowsList(),
-                        rows -> RowMarksRecord.newBuilder()
-                                .setBlockId(rows.getBlockId())
-                                .addAllRows(rows.getRowsList())
-                                .build()))
                 .build();
     }
 
@@ -109,7 +113,10 @@ public final class CatalogRecords {
     }
 
     public static BlockRecord toRecord(LocatedBlock message) {
-        BlockRecord.Builder builder = BlockRecord.newBuilder().addAllRemovedVersions(message.getRemovedVersionsList());
+        BlockRecord.Builder builder = BlockRecord.newBuilder();
+        if (message.getRemovedVersionsCount() > 0) {
+            builder.addAllRemovedVersions(message.getRemovedVersionsList());
+        }
         if (message.hasBlock()) {
             builder.setBlock(toRecord(message.getBlock()));
         }

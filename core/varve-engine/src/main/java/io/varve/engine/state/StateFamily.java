@@ -43,8 +43,7 @@ public final class StateFamily<V extends MessageLite> {
     }
 
     public @Nullable V get(IndexView view, byte[] key) {
-        ByteString value = view.get(family, key);
-        return value == null ? null : parseValue(value);
+        return view.getDecoded(family, key, decoder);
     }
 
     /** Returns the value of the lowest key in a range. */

@@ -8,9 +8,10 @@ import io.varve.client.internal.flow.DeadlineQueue;
 import io.varve.client.internal.flow.Waiter;
 import io.varve.protocol.runtime.Cancellable;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -57,11 +58,12 @@ public final class RouteMonitor {
     public synchronized Cancellable watchRoute(
             Router.Selection selection, boolean hasFailed, long startNanos, Waiter call) {
         Watch watch = watches.computeIfAbsent(new Key(selection, hasFailed), this::startWatch);
-        watch.startTimes.put(call, startNanos);
+        WatchedCall watched = new WatchedCall(call, startNanos);
+        watch.calls.add(watched);
         watch.latestStartNanos = Math.max(watch.latestStartNanos, startNanos);
         callCount++;
         callCountsByNode.add(selection.node());
-        return () -> removeCall(watch, call);
+        return () -> removeCall(watch, watched);
     }
 
     /** Records the latency of an attempt that got a final response. */
@@ -92,8 +94,8 @@ public final class RouteMonitor {
         return watch;
     }
 
-    private synchronized void removeCall(Watch watch, Waiter call) {
-        watch.startTimes.remove(call);
+    private synchronized void removeCall(Watch watch, WatchedCall call) {
+        watch.calls.remove(call);
         callCount--;
         callCountsByNode.remove(watch.key.selection().node());
     }
@@ -107,7 +109,7 @@ public final class RouteMonitor {
 
     /** Returns the calls to wake. */
     private synchronized List<Waiter> checkRoute(Watch watch) {
-        if (watch.startTimes.isEmpty()) {
+        if (watch.calls.isEmpty()) {
             watches.remove(watch.key);
             return List.of();
         }
@@ -117,13 +119,15 @@ public final class RouteMonitor {
         watch.state = readState(watch.key.selection());
         boolean isHealthy = !watch.key.hasFailed() && !watch.key.selection().isLeaderSuspected();
         deadlines.setTimer(nowNanos + (isHealthy ? HEALTHY_CHECK_INTERVAL_NANOS : 0), watch);
-        return watch.state.equals(previous) ? List.of() : List.copyOf(watch.startTimes.keySet());
+        return watch.state.equals(previous)
+                ? List.of()
+                : watch.calls.stream().map(call -> call.waiter).toList();
     }
 
     @GuardedBy("this")
     private void sendProbes(Watch watch, long nowNanos) {
         Router.Selection selection = watch.key.selection();
-        long firstStartNanos = watch.startTimes.values().iterator().next();
+        long firstStartNanos = watch.calls.iterator().next().startNanos;
         long ageNanos = nowNanos - watch.latestStartNanos;
         long probeDelayNanos = computeProbeDelay(selection);
         long probeIntervalNanos = Math.max(probeDelayNanos, ageNanos / PROBES_PER_AGE);
@@ -144,10 +148,21 @@ public final class RouteMonitor {
         }
     }
 
+    /** A waiter is locked when it adds itself, and hashing a locked object makes the JVM allocate a native monitor for it. */
+    private static final class WatchedCall {
+        final Waiter waiter;
+        final long startNanos;
+
+        WatchedCall(Waiter waiter, long startNanos) {
+            this.waiter = waiter;
+            this.startNanos = startNanos;
+        }
+    }
+
     /** The fields are guarded by the monitor. */
     private final class Watch implements Waiter {
         final Key key;
-        final Map<Waiter, Long> startTimes = new LinkedHashMap<>();
+        final Set<WatchedCall> calls = new LinkedHashSet<>();
         long latestStartNanos;
         State state;
 
