@@ -36,6 +36,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Listing only the tail of a stream](tail-listing.md)
 - [Claiming a shard before its epoch has ended](early-claim.md)
 - [Where a failover's time goes at full load](failover-at-full-load.md)
+- [The slowest failovers](failover-tail.md)
 - [One log stream for each node](log-streams.md)
 - [Serial, pipelined and hedged log writes](write-policy.md)
 - [Confirming a write by reading it](read-backs.md)

@@ -91,7 +91,7 @@ Each is one run on 32 idle cores, with no older build beside it. Neither of the 
 ## Left
 
 - A node's capacity is still an estimate. A relieved leader is refilled after its hold, and is relieved again, at doubling intervals.
-- A pack has one key. When that key stalled among 100 nodes, its leader refused commits, some of which took over 14 s.
+- A pack has one key. When that key stalled among 100 nodes, its leader refused commits, some of which took over 14 s. [The slowest failovers](failover-tail.md#a-pack-that-hangs) has more.
 - Probes share the server's network threads with thousands of clients, which is the probable cause of those round trips.
 - In a large cluster, a leader that is suspected and refutes that in turn gets no relief, and is evicted only after 8 s.
 - An idle leader of a small cluster answers 140 held probes a second and sends as many. That took 0.13 cores on an overloaded machine, without the optimizing compiler.

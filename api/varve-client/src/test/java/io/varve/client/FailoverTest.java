@@ -184,12 +184,25 @@ class FailoverTest {
     @Test
     void followsLeaderHint() {
         cluster.respond(
-                COMMIT, newReceipt(1).toBuilder().setLeaderAddress("new:1").build());
+                COMMIT, newReceipt(1).toBuilder().setLeaderAddress(LOCAL).build());
 
         environment.await(database.newCommit().commitAsync());
         environment.await(database.newCommit().commitAsync());
 
-        assertThat(cluster.getAttempts(COMMIT)).extracting(Attempt::address).containsExactly(LEADER, "new:1");
+        assertThat(cluster.getAttempts(COMMIT)).extracting(Attempt::address).containsExactly(LEADER, LOCAL);
+    }
+
+    @Test
+    void staysWithTheForwardingLeaderUntilItsUnknownSuccessorAnswers() {
+        cluster.respond(
+                COMMIT, newReceipt(1).toBuilder().setLeaderAddress(STANDBY).build());
+        cluster.promoteStandby();
+        cluster.unresponsiveNodes.add(STANDBY);
+        assertThat(commitBlocks(database, 3, 100)).containsOnly(LEADER);
+
+        cluster.unresponsiveNodes.clear();
+        environment.runFor(Duration.ofSeconds(2));
+        assertThat(commitBlocks(database, 3, 100)).startsWith(LEADER).endsWith(STANDBY);
     }
 
     @Test

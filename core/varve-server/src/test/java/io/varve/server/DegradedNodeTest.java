@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DegradedNodeTest {
     private static final int SHARD_COUNT = 6;
     private static final long NETWORK_DELAY_NANOS = 150_000_000;
+    private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
 
     enum Fault {
         NETWORK_DELAY,
@@ -58,6 +59,23 @@ class DegradedNodeTest {
 
         activeFault.cancel();
         cluster.awaitBalance(Duration.ofSeconds(10));
+    }
+
+    /** TCP turns each loss into a retransmission timeout, which doubles from 200 ms. */
+    @Test
+    void leaderThatLosesAThirdOfItsPacketsLosesItsShardsInThreeSeconds() {
+        String address = cluster.getProcess(2).address;
+        cluster.extraDelayNanos = message -> {
+            long delayNanos = 0;
+            while (message.involves(address) && cluster.environment.getRandom().nextInt(3) == 0) {
+                delayNanos += delayNanos + RETRANSMISSION_TIMEOUT_NANOS;
+            }
+            return delayNanos;
+        };
+        load.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.countLedShards(0) + cluster.countLedShards(1)).isEqualTo(SHARD_COUNT);
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(3000);
     }
 
     /** On a saturated link, some probes time out while the log still arrives. */

@@ -1,5 +1,6 @@
 package io.varve.server;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits on a store that is slow for some keys or for all. All times are virtual. */
 class SlowKeyTest {
@@ -107,6 +109,35 @@ class SlowKeyTest {
         }
 
         assertThat(maxMillis).isLessThan(5000);
+    }
+
+    @Test
+    @Tag("slow")
+    @ExpectedToFail(
+            value = "No checkpoint can pass the pack, so the memory table fills",
+            withExceptions = AssertionError.class)
+    void hangingPackRefusesNoCommit() {
+        VirtualCluster fleet = new VirtualCluster(1, 1);
+        fleet.optionsCustomizer = options -> options.pendingRequestBytes(4 << 20);
+        fleet.startNode(0);
+        fleet.runSeconds(5);
+        FleetLoad load = new FleetLoad(fleet, 10);
+        checkState(
+                load.awaitPercentile(load.runFor(RATE, 20).commitMillis(), 100) < 1000,
+                "Commits are slow without a fault");
+        List<String> packKeys = new ArrayList<>();
+        FaultRules<StoreRequest, FaultKind> faults = fleet.testbed.store().getFaults();
+        faults.clear();
+        faults.addObserver(request -> {
+            if (packKeys.isEmpty() && request.isWriteOf(KeyClass.PACK)) {
+                packKeys.add(request.key());
+            }
+        });
+        faults.addRule(FaultKind.HANG, () -> Duration.ofSeconds(15), request -> packKeys.contains(request.key()));
+
+        FleetLoad.Phase phase = load.runFor(RATE, 20);
+
+        assertThat(load.awaitPercentile(phase.commitMillis(), 100)).isLessThan(1000);
     }
 
     private Request newCommit() {

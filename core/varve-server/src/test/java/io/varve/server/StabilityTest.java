@@ -1,6 +1,10 @@
 package io.varve.server;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.v1.ClaimShards;
+import io.varve.protocol.v1.ShardDescriptor;
 import io.varve.server.placement.PlacementOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +55,7 @@ class StabilityTest {
     private final List<VirtualProcess> allProcesses = new ArrayList<>();
     private final List<CpuModel> cpus = new ArrayList<>();
     private final List<FleetLoad.Phase> phases = new ArrayList<>();
+    private final SetMultimap<String, ClaimShards.LedShard> claimsByAddress = HashMultimap.create();
     private final SoftAssertions softly = new SoftAssertions();
     /** See {@link CpuModel}. */
     boolean hasCheapControl = true;
@@ -65,6 +70,13 @@ class StabilityTest {
         cluster = new VirtualCluster(seed, SHARD_COUNT);
         cluster.placementOptions = new PlacementOptions(NODE_COUNT, RATE / 6);
         streams = new StreamObserver(cluster);
+        cluster.testbed.network().getFaults().addObserver(message -> {
+            if (!message.isResponse()) {
+                claimsByAddress.putAll(
+                        message.destination(),
+                        message.request().getPeer().getClaimShards().getShardsList());
+            }
+        });
     }
 
     static IntStream listSeeds() {
@@ -106,7 +118,7 @@ class StabilityTest {
     @Test
     void starvationOfHalfOfTheNodesCreatesNoWork() {
         Work initialWork = measureWork();
-        List<Integer> initialCounts = countLedShards();
+        List<Integer> initialCounts = countLedOrClaimedShards();
         List<Cancellable> faults =
                 IntStream.range(0, NODE_COUNT / 2).mapToObj(this::starveNode).toList();
         runLoad("starved", RATE, 5);
@@ -264,6 +276,20 @@ class StabilityTest {
                 .mapToObj(index -> Collections.frequency(
                         leaderIds, cluster.getProcess(index).node.getId()))
                 .toList();
+    }
+
+    /** A claim cannot be withdrawn (S19), so its shard arrives even if the claimant is starved a moment later. */
+    private List<Integer> countLedOrClaimedShards() {
+        List<ShardDescriptor> shards =
+                cluster.getProcess(NODE_COUNT - 1).node.getStatus().getShardsList();
+        List<Integer> counts = new ArrayList<>(countLedShards());
+        for (int index = 0; index < NODE_COUNT; index++) {
+            long claimCount = claimsByAddress.get(cluster.getProcess(index).address).stream()
+                    .filter(claim -> shards.get(claim.getShard()).getEpoch() == claim.getEpoch())
+                    .count();
+            counts.set(index, counts.get(index) + (int) claimCount);
+        }
+        return counts;
     }
 
     private Work measureWork() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.v1.PeerRequest;
+import io.varve.protocol.v1.ShardLeader;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -174,6 +175,75 @@ class StandbyTest {
         load.runFor(Duration.ofSeconds(2));
 
         assertThat(load.awaitMaxReadMillis()).isLessThan(400);
+    }
+
+    @Test
+    void standbyChangesOnlyToANodeThatHasTheLog() {
+        VirtualCluster cluster = VirtualCluster.startBalanced(1, 2, 24);
+        VirtualLoad load = new VirtualLoad(cluster);
+        cluster.startNode(2);
+        VirtualProcess leader = cluster.getProcess(0);
+        String newAddress = cluster.getProcess(2).address;
+        Set<Integer> fedShards = new HashSet<>();
+        cluster.testbed.network().getFaults().addObserver(message -> {
+            PeerRequest request = message.request().getPeer();
+            if (message.isResponse() && message.source().equals(newAddress) && request.hasStandbyUpdate()) {
+                fedShards.add(request.getStandbyUpdate().getShard());
+            }
+        });
+        Set<Integer> movedShards = new HashSet<>();
+        cluster.testbed.network().getFaults().addObserver(message -> {
+            for (ShardLeader entry : message.request().getPeer().getGossip().getLeadersList()) {
+                if (entry.getNode().getAddress().equals(leader.address)
+                        && !entry.getStandbyId()
+                                .equals(cluster.getProcess(1).node.getId())
+                        && movedShards.add(entry.getShard())) {
+                    assertThat(fedShards).contains(entry.getShard());
+                }
+            }
+        });
+        load.runFor(Duration.ofSeconds(10));
+
+        assertThat(movedShards).isNotEmpty();
+    }
+
+    @Test
+    void handoverTargetStartsItsClaimedEpochsAsSoonAsTheLeaderHasExited() {
+        VirtualCluster cluster = startEstablished(2);
+        VirtualLoad load = new VirtualLoad(cluster);
+        cluster.testbed.network().getFaults().addObserver(message -> {
+            if (message.isResponse() && message.request().getPeer().hasClaimShards()) {
+                cluster.processes.get(message.destination()).kill();
+            }
+        });
+        cluster.startNode(2);
+        while (cluster.getProcess(0).isAlive() && cluster.getProcess(1).isAlive()) {
+            load.runFor(Duration.ofMillis(50));
+        }
+        load.runFor(Duration.ofSeconds(1));
+
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(250);
+    }
+
+    @Test
+    void backlogOfPausedLeaderArrivesDuringTheTakeover() {
+        VirtualCluster cluster = startEstablished(3);
+        VirtualLoad load = new VirtualLoad(cluster);
+        long takeoverCount = cluster.countTakeovers();
+        Set<String> sentIds = new HashSet<>();
+        Set<String> resentIds = new HashSet<>();
+        cluster.testbed.network().getFaults().addObserver(message -> {
+            String id = message.request().getRequestId();
+            if (!message.isResponse() && message.request().hasCommit() && !sentIds.add(id)) {
+                resentIds.add(id);
+            }
+        });
+        cluster.processes.values().forEach(process -> process.isHangingKey = key -> key.endsWith("/root"));
+        cluster.getProcess(0).pause();
+        load.runFor(Duration.ofMillis(600));
+
+        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
+        assertThat(resentIds).hasSizeGreaterThan(10);
     }
 
     private static VirtualCluster startEstablished(int nodeCount) {

@@ -226,7 +226,8 @@ final class Connection {
         if (closedStream != null) {
             closedStream.channel.shutdownNow();
         }
-        isReconnectDelayed = true;
+        // Only a refused reconnection shows that a node has exited, and its takeover waits for that.
+        isReconnectDelayed = closedStream == null || !closedStream.wasAccepted;
         List<PendingCall> lostCalls = List.copyOf(sentCalls.values());
         sentCalls.clear();
         failUnsentCalls(reason);

@@ -185,6 +185,11 @@ public final class Coordinator {
         return controllers.getRoutes();
     }
 
+    /** Returns whether this node leads {@code shard} or is taking it over. */
+    public boolean isLocal(int shard) {
+        return controllers.getController(shard).getRoute().isLocal();
+    }
+
     public LinkGate getLinkGate() {
         return linkGate;
     }

@@ -51,6 +51,7 @@ final class Placement {
     private final Map<String, Member> setMembers = new TreeMap<>();
     private final List<NodeDescriptor> setNodes;
     private final long totalLoad;
+    private final long minWeight;
     private final long totalWeight;
     private final double meanUtilization;
 
@@ -64,27 +65,30 @@ final class Placement {
                 .filter(member -> member.getState() == Member.State.ACTIVE)
                 .toList();
         activeMembers.forEach(member -> activeMembersById.put(member.getNode().getId(), member));
-        leaders.forEach(leader -> nodeWeights.merge(leader.getNode().getId(), getWeight(leader), Long::sum));
+        Set<String> leaderIds =
+                leaders.stream().map(leader -> leader.getNode().getId()).collect(Collectors.toSet());
         faultyIds = members.stream()
                 .filter(Member::getReportsStoreFault)
                 .map(member -> member.getNode().getId())
                 .collect(Collectors.toSet());
         totalLoad = leaders.stream().mapToLong(ShardLeader::getLoad).sum();
-        totalWeight = nodeWeights.values().stream().mapToLong(Long::longValue).sum();
-        capacities = new Capacities(members, leaders, nodeWeights.keySet());
-        leaderSet = new LeaderSet(
-                activeMembers, nodeWeights.keySet(), capacities, totalLoad, minLeaderCount, leaders.size());
+        capacities = new Capacities(members, leaders, leaderIds);
+        leaderSet = new LeaderSet(activeMembers, leaderIds, capacities, totalLoad, minLeaderCount, leaders.size());
         leaderSet.getMembers().forEach(member -> setMembers.put(member.getNode().getId(), member));
         setNodes = setMembers.values().stream().map(Member::getNode).toList();
-        meanUtilization = (double) totalWeight
-                / setMembers.values().stream()
-                        .mapToDouble(capacities::getCapacity)
-                        .sum();
+        double setCapacity = setMembers.values().stream()
+                .mapToDouble(capacities::getCapacity)
+                .sum();
+        // Otherwise leaders with narrow links would be balanced by count, and all look overloaded.
+        minWeight = Math.max(1, Math.min(MIN_TOTAL_WEIGHT, (long) setCapacity) / leaders.size());
+        leaders.forEach(leader -> nodeWeights.merge(leader.getNode().getId(), getWeight(leader), Long::sum));
+        totalWeight = nodeWeights.values().stream().mapToLong(Long::longValue).sum();
+        meanUtilization = (double) totalWeight / setCapacity;
     }
 
     /** A shard's weight is its load, but at least this, because even an idle shard takes memory and may become busy. */
     long getMinWeight() {
-        return Math.max(1, MIN_TOTAL_WEIGHT / leaders.size());
+        return minWeight;
     }
 
     long getNodeWeight(String nodeId) {

@@ -8,6 +8,8 @@ import io.varve.server.routing.ShardRoute;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Publishes the load and the standby of each shard that this node leads. Confined to the control loop. */
 final class ShardAnnouncer {
@@ -25,6 +27,10 @@ final class ShardAnnouncer {
     /** A shard stops being idle at this fraction of the minimum weight. */
     private static final double BUSY_FRACTION = 1.0 / 64;
 
+    /** {@code logSent} completes when {@code standby} has been sent the log since the checkpoint. */
+    private record StandbyMove(
+            ShardController controller, long epoch, NodeDescriptor standby, CompletableFuture<Void> logSent) {}
+
     private final ControlLoop loop;
     private final ClusterView view;
     private final double[] loads;
@@ -34,6 +40,7 @@ final class ShardAnnouncer {
     private final long[] epochs;
 
     private final Set<String> knownStandbyIds = new HashSet<>();
+    private @Nullable StandbyMove pendingMove;
     private long lastSampleMillis;
 
     /** The lowest mean load of the leaders since the standbys were last balanced by weight. */
@@ -59,23 +66,53 @@ final class ShardAnnouncer {
      * Moves one standby, until they are balanced. A new standby needs the log and the index pages, so that begins only when a node has
      * joined or the load has doubled, and pauses under pressure.
      */
-    private void rebalanceStandby(Placement placement) {
+    private void rebalanceStandby(List<ShardController> controllers, Placement placement) {
         String nodeId = view.getSelf().getId();
         Set<String> eligibleIds = placement.listStandbyIds(nodeId);
         knownStandbyIds.retainAll(eligibleIds);
+        StandbyMove previous = pendingMove;
+        if (previous != null) {
+            if (!previous.logSent().isDone()) {
+                return;
+            }
+            finishMove(previous, eligibleIds);
+        }
         long load = placement.getMeanLoad();
         balancedLoad = Math.min(balancedLoad, load);
         boolean hasLoadDoubled = load > 2 * balancedLoad;
         if ((hasLoadDoubled || !knownStandbyIds.equals(eligibleIds))
                 && loop.getThreadPressure().getLevel() == 0) {
             placement.planStandbys(nodeId, true).entrySet().stream()
+                    .filter(move -> previous == null
+                            || move.getKey() != previous.controller().getIndex())
                     .filter(move -> hasLoadDoubled
                             || !knownStandbyIds.contains(move.getValue().getId()))
                     .findFirst()
-                    .ifPresentOrElse(move -> announceStandby(move.getKey(), move.getValue()), () -> {
+                    .ifPresentOrElse(move -> startMove(controllers, move.getKey(), move.getValue()), () -> {
                         knownStandbyIds.addAll(eligibleIds);
                         balancedLoad = hasLoadDoubled ? load : balancedLoad;
                     });
+        }
+    }
+
+    /** The old standby stays until the new one has the log. Otherwise a failure in between would need a replay from the store. */
+    private void startMove(List<ShardController> controllers, int shard, NodeDescriptor standby) {
+        controllers.stream()
+                .filter(controller -> controller.getIndex() == shard)
+                .findFirst()
+                .ifPresent(controller -> pendingMove = new StandbyMove(
+                        controller, controller.getLeader().getEpoch(), standby, controller.feedNextStandby(standby)));
+    }
+
+    private void finishMove(StandbyMove move, Set<String> eligibleIds) {
+        pendingMove = null;
+        ShardController controller = move.controller();
+        if (controller.isLeading()
+                && controller.getLeader().getEpoch() == move.epoch()
+                && eligibleIds.contains(move.standby().getId())) {
+            announceStandby(controller.getIndex(), move.standby());
+        } else {
+            controller.cancelNextStandby();
         }
     }
 
@@ -91,7 +128,7 @@ final class ShardAnnouncer {
         }
         lastSampleMillis += elapsedMillis;
         if (!controllers.isEmpty()) {
-            rebalanceStandby(placement);
+            rebalanceStandby(controllers, placement);
         }
         double scale = 1000 / (double) elapsedMillis;
         List<ShardRoute.Load> samples = controllers.stream()

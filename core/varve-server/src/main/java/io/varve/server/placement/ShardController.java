@@ -1,5 +1,6 @@
 package io.varve.server.placement;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.varve.engine.shard.Leadership;
 import io.varve.engine.shard.Shard;
@@ -15,6 +16,7 @@ import io.varve.server.membership.Membership;
 import io.varve.server.routing.ReadSource;
 import io.varve.server.routing.ShardRoute;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,9 @@ final class ShardController {
     /** A leader releases its epoch well within this time after it has asked for a claim. */
     private static final long RELEASE_TIMEOUT_MILLIS = 2000;
 
+    /** The claim has done most of a handover's work, so a longer takeover shows that this node is slow. */
+    private static final long HANDOVER_WORK_MILLIS = 100;
+
     private static final long MAX_RETAKE_MILLIS = 3000;
     private static final long LOST_ROOT_INTERVAL_MILLIS = 100;
     private static final long PARTITION_ROOT_INTERVAL_MILLIS = 500;
@@ -54,6 +59,7 @@ final class ShardController {
     private LeaderState state = LeaderState.NOT_LEADING;
     private CompletableFuture<Void> takeover = CompletableFuture.completedFuture(null);
     private @Nullable NodeDescriptor handoverTarget;
+    private @Nullable NodeDescriptor nextStandby;
     private CandidateList candidates;
 
     /** The entry from which {@link #candidates} was derived. */
@@ -78,6 +84,7 @@ final class ShardController {
     /** Until when this node expects the release of an epoch whose successor it has claimed to be. */
     private long releaseDueMillis;
 
+    private long takeoverWorkEndMillis;
     private ShardStatus countedStatus;
     private long voluntaryStopCountAtTakeover;
     private long takeoverCount;
@@ -134,8 +141,11 @@ final class ShardController {
         return state == LeaderState.LEADING;
     }
 
+    /** Returns whether a takeover is running whose work can explain that this node decides little. */
     boolean isTakingOverFromPeer() {
-        return state == LeaderState.TAKING_OVER && !view.isSelf(leader.getNode());
+        return state == LeaderState.TAKING_OVER
+                && !view.isSelf(leader.getNode())
+                && loop.getUptimeMillis() < takeoverWorkEndMillis;
     }
 
     LeadershipCounts getCounts() {
@@ -190,6 +200,9 @@ final class ShardController {
     /** Adopts the view's leader and the candidate {@code nodes}, which were computed from the same view. */
     void applyCandidates(List<NodeDescriptor> nodes) {
         adoptLeader();
+        if (!isLeading() || !leader.getStandbyId().equals(appliedEntry.getStandbyId())) {
+            nextStandby = null;
+        }
         appliedEntry = leader;
         boolean wasCandidate = candidates.isCandidate();
         candidates = new CandidateList(nodes, view, membership);
@@ -288,24 +301,26 @@ final class ShardController {
         if (lastUpdateMillis > leaderChangeMillis) {
             membership.recordActivity(leader.getNode().getId(), lastUpdateMillis);
         }
-        if (takeoverTimer.checkDue(leader, leaderChangeMillis, candidates)) {
+        if (takeoverTimer.checkDue(leader, leaderChangeMillis, candidates, isAwaitingRelease())) {
             failoverCount += leader.getEpoch() == 0 ? 0 : 1;
-            takeOver(leader.getEpoch(), () -> shard.takeOver(leader.getEpoch()));
+            takeOver(leader.getEpoch(), /* isHandover= */ false, () -> shard.takeOver(leader.getEpoch()));
         }
     }
 
     /** Returns a future that completes when the view has the result of the takeover, or the takeover has failed. */
     CompletableFuture<Void> takeOverReleased(long epoch, long endSlot) {
-        return takeOver(epoch, () -> shard.takeOverReleased(epoch, endSlot));
+        return takeOver(epoch, /* isHandover= */ true, () -> shard.takeOverReleased(epoch, endSlot));
     }
 
-    private CompletableFuture<Void> takeOver(long suspectedEpoch, Supplier<CompletableFuture<Leadership>> starter) {
+    private CompletableFuture<Void> takeOver(
+            long suspectedEpoch, boolean isHandover, Supplier<CompletableFuture<Leadership>> starter) {
         if (state != LeaderState.NOT_LEADING) {
             return takeover;
         }
         takeover = new CompletableFuture<>();
-        releaseDueMillis = 0;
         long startMillis = loop.getUptimeMillis();
+        takeoverWorkEndMillis = isHandover ? startMillis + HANDOVER_WORK_MILLIS : Long.MAX_VALUE;
+        releaseDueMillis = 0;
         if (view.isSelf(leader.getNode())) {
             retakeDueMillis = Math.min(retakeDueMillis, startMillis + MAX_RETAKE_MILLIS);
         }
@@ -368,6 +383,21 @@ final class ShardController {
         return feed.awaitTail(target);
     }
 
+    /**
+     * Sends the log to {@code node} too, until the standby changes or {@link #cancelNextStandby} is called. The future completes when it
+     * has been sent.
+     */
+    CompletableFuture<Void> feedNextStandby(NodeDescriptor node) {
+        nextStandby = node;
+        publishRoute();
+        return feed.awaitTail(node);
+    }
+
+    void cancelNextStandby() {
+        nextStandby = null;
+        publishRoute();
+    }
+
     /** Steps down, and returns the slot after the durable release. The handover target has then been sent that release. */
     CompletableFuture<OptionalLong> startRelease() {
         NodeDescriptor target = handoverTarget;
@@ -394,7 +424,7 @@ final class ShardController {
     void retakeZonalShard() {
         long epoch = leader.getEpoch();
         if (streams.hasLogStores() && epoch == releasedEpoch) {
-            takeOver(epoch, () -> shard.takeOver(epoch));
+            takeOver(epoch, /* isHandover= */ false, () -> shard.takeOver(epoch));
         }
     }
 
@@ -415,7 +445,8 @@ final class ShardController {
     }
 
     private List<NodeDescriptor> getStandbys() {
-        return Stream.concat(candidates.nodes().stream().limit(1), Stream.ofNullable(handoverTarget))
+        return Stream.of(Iterables.getFirst(candidates.nodes(), null), handoverTarget, nextStandby)
+                .filter(Objects::nonNull)
                 .distinct()
                 .toList();
     }

@@ -45,16 +45,19 @@ final class TakeoverTimer {
         lossBackoff.recordFailure();
     }
 
-    /** {@code leaderChangeMillis} is when this node learned of {@code leader}. */
-    boolean checkDue(ShardLeader leader, long leaderChangeMillis, CandidateList candidates) {
+    /**
+     * @param leaderChangeMillis when this node learned of {@code leader}
+     * @param hasClaim whether this node has claimed the next epoch for a handover, so that no earlier candidate can start it (S19)
+     */
+    boolean checkDue(ShardLeader leader, long leaderChangeMillis, CandidateList candidates, boolean hasClaim) {
         long nowMillis = loop.getUptimeMillis();
         String leaderId = leader.getNode().getId();
         // After a failed handover or an abandoned takeover, root names this node, and no other node suspects it.
         boolean isDue = view.isSelf(leader.getNode()) && !view.isEvicted(leaderId);
-        if (candidates.isCandidate()
+        if ((candidates.isCandidate() || hasClaim)
                 && (leader.getEpoch() == 0 || membership.hasFailed(leaderId, leaderChangeMillis))) {
             failureMillis = Math.min(failureMillis, nowMillis);
-            isDue |= nowMillis - failureMillis >= candidates.getTakeoverDelayMillis();
+            isDue |= hasClaim || nowMillis - failureMillis >= candidates.getTakeoverDelayMillis();
         } else {
             clearFailure();
         }

@@ -63,6 +63,11 @@ public final class ShardRoute {
         return destination.get();
     }
 
+    /** Returns whether this node leads the shard or is taking it over. */
+    public boolean isLocal() {
+        return getDestination().isLocal();
+    }
+
     /** Records why this node's last takeover failed, if the cause is a missing or corrupt object. */
     public void recordTakeover(@Nullable Throwable error) {
         takeoverFailure = error != null && Futures.unwrapCause(error) instanceof CorruptObjectException cause

@@ -326,7 +326,7 @@ public final class Router {
             selection.node().recordQueue(deadlines.getAgeNanos());
         }
         if (!response.getLeaderAddress().isEmpty()) {
-            shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
+            followLeaderHint(selection, response, nowNanos);
         } else if (Failures.hasCode(response, FailureCode.UNREACHABLE)
                 || Failures.hasCode(response, FailureCode.CONNECTION_LOST)
                 || (isDenial(response) && binding.hasAnswer())) {
@@ -349,6 +349,19 @@ public final class Router {
         }
         if (readFallback != null && response.hasResponder()) {
             readFallback.checkStore(nowNanos, () -> requestRecordWrite(selection.node()));
+        }
+    }
+
+    /**
+     * A first connection can take seconds while thousands of clients open theirs. So after a handover to an unknown node, the former
+     * leader keeps forwarding until a probe's answer changes the route.
+     */
+    private void followLeaderHint(Selection selection, Response response, long nowNanos) {
+        NodeState leader = shardMap.getNode(response.getLeaderAddress());
+        if (!leader.isKnown() && selection.node() == selection.leader() && !response.hasFailure()) {
+            probeNode(leader, selection.shard(), 0);
+        } else {
+            shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
         }
     }
 
@@ -382,7 +395,7 @@ public final class Router {
             // The caller may hold a lock.
             eventLoop.execute(() -> send(
                     selectForStatus(node),
-                    shardMap.isRefreshDue(deadlines.getTimeNanos())
+                    node.isKnown() && shardMap.isRefreshDue(deadlines.getTimeNanos())
                             ? STATUS_REQUEST
                             : Requests.newProbe(node.takeRequestedShards()),
                     PROBE_TIMEOUT_NANOS,
