@@ -105,6 +105,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [How table transactions detect conflicts](table-transactions.md)
 - [Deletion vectors](deletion-vectors.md)
 - [Changed rows and holds](changed-rows.md)
+- [Branches](branches.md)
 - [Keeping the bounds of blocks narrow](clustering.md)
 - [A scan's filters, and changes from Python](scan-filters.md)
 - [Table work on nodes](table-work-on-nodes.md)

@@ -22,12 +22,13 @@ from varve.errors import (
     VersionConflictError,
     VersionExpiredError,
 )
-from varve.results import BlockInfo, ChangeResult, CommitResult, HoldInfo, TagInfo, VersionInfo
+from varve.results import BlockInfo, BranchInfo, ChangeResult, CommitResult, HoldInfo, TagInfo, VersionInfo
 from varve.rows import Rows
 
 __all__ = [
     "AlreadyCommittedError",
     "BlockInfo",
+    "BranchInfo",
     "ChangeResult",
     "Client",
     "CommitBuilder",

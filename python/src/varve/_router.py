@@ -8,6 +8,7 @@ from typing import NamedTuple
 import xxhash
 
 from varve._binding import ClusterBinding
+from varve._branches import BRANCH_SEPARATOR
 from varve._budget import RetryBudget
 from varve._connection import Connection, Credentials, create_failure_response
 from varve._request_ids import generate_request_id
@@ -114,7 +115,7 @@ class Router:
                 return Reply(mismatch, False)
         if has_new_id:
             request.request_id = self.binding.add_cluster_id(request.request_id)
-        database_hash = xxhash.xxh3_64_intdigest(request.database.encode())
+        database_hash = xxhash.xxh3_64_intdigest(request.database.partition(BRANCH_SEPARATOR)[0].encode())
         attempt_timeout = _FIRST_ATTEMPT_TIMEOUT_SECONDS + size / _MIN_BYTES_PER_SECOND
         backoff = _MIN_BACKOFF_SECONDS
         has_uncertain_attempt = is_resend = False

@@ -112,6 +112,14 @@ class Database(_Wrapper[aio.Database]):
     delete_hold = _make_blocking(aio.Database.delete_hold)
     list_holds = _make_blocking(aio.Database.list_holds)
     restore = _make_blocking(aio.Database.restore)
+    create_branch = _make_blocking(aio.Database.create_branch)
+    list_branches = _make_blocking(aio.Database.list_branches)
+    publish_branch = _make_blocking(aio.Database.publish_branch)
+    drop_branch = _make_blocking(aio.Database.drop_branch)
+
+    def get_branch(self, name: str) -> "Database":
+        """Returns a handle that reads and writes the branch, and sends no request."""
+        return Database(self._delegate.get_branch(name))
 
     def list_history(self, *, min_version: int = 0, max_version: int | None = None) -> Iterator[VersionInfo]:
         """Lists the retained versions of an inclusive range, the newest first."""

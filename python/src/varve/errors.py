@@ -1,5 +1,6 @@
 """The outcome classes. Only `RejectedError` means that no run of a mutation had an effect."""
 
+from varve._branches import describe_name
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
 from varve.v1.failure_pb2 import Failure, FailureCode
@@ -108,7 +109,7 @@ class UncertainOutcomeError(VarveError):
 
     def __str__(self) -> str:
         identity = f"idempotency key '{self.idempotency_key}'" if self.idempotency_key else f"request {self.request_id}"
-        return f"Uncertain outcome of {identity} in database '{self.database}': {self.failure.message}"
+        return f"Uncertain outcome of {identity} in database {describe_name(self.database)}: {self.failure.message}"
 
 
 _REJECTION_TYPES: dict[str, type[RejectedError]] = {

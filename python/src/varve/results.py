@@ -88,6 +88,19 @@ class HoldInfo:
 
 
 @dataclass(frozen=True, slots=True)
+class BranchInfo:
+    """`first_version` has the content of the parent's `fork_version`. `remaining_time` is `None` without `max_age`."""
+
+    name: str
+    fork_version: int
+    first_version: int
+    latest_version: int
+    create_time: datetime
+    remaining_time: timedelta | None
+    stored_bytes: int
+
+
+@dataclass(frozen=True, slots=True)
 class BlockInfo:
     id: int
     added_version: int

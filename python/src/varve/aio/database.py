@@ -4,15 +4,17 @@ from collections.abc import AsyncGenerator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 
 from varve._append import MetadataCache
-from varve._drop import delete_tag_by_name
+from varve._branches import join_name
+from varve._drop import delete_tag_by_name, drop_by_name
 from varve._iterators import AsyncResultIterator
 from varve._job import Outcome, send_lookup
 from varve._runner import Runner
 from varve.aio.commit import CommitBuilder
 from varve.aio.snapshot import Snapshot, read_offset
 from varve.aio.table import Table
-from varve.results import CommitResult, HoldInfo, TagInfo, VersionInfo, convert_time
+from varve.results import BranchInfo, CommitResult, HoldInfo, TagInfo, VersionInfo, convert_time
 from varve.rows import Rows
+from varve.v1.branch_pb2 import CreateBranch, ListBranches, PublishBranch
 from varve.v1.history_pb2 import CreateTag, DeleteHold, DeleteTag, ListHolds, ListTags, Restore, SetHold, TableRestore
 from varve.v1.read_pb2 import GetSnapshot, ListHistory
 from varve.v1.service_pb2 import GetOutcome, Request, Resolve
@@ -114,6 +116,67 @@ class Database:
     async def list_holds(self) -> list[HoldInfo]:
         page = (await self._runner.send_read(Request(database=self.name, list_holds=ListHolds()))).hold_page
         return [HoldInfo(hold.name, hold.version, timedelta(milliseconds=hold.remaining_ms)) for hold in page.holds]
+
+    def get_branch(self, name: str) -> "Database":
+        """Returns a handle that reads and writes the branch, and sends no request."""
+        return Database(self._runner, self._cache, join_name(self.name, name))
+
+    async def create_branch(
+        self,
+        name: str,
+        *,
+        fork_version: int | None = None,
+        max_age: timedelta | None = None,
+        request_id: str | None = None,
+        timeout: float | None = None,
+    ) -> CommitResult:
+        """Creates a branch with the content of `fork_version` or the latest one. It is dropped at `max_age`."""
+        job = self._runner.create_job(join_name(self.name, name), None, request_id, timeout)
+        max_age_ms = None if max_age is None else max_age // timedelta(milliseconds=1)
+        request = Request(create_branch=CreateBranch(fork_version=fork_version, max_age_ms=max_age_ms))
+        return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
+
+    async def list_branches(self) -> list[BranchInfo]:
+        page = (await self._runner.send_read(Request(database=self.name, list_branches=ListBranches()))).branch_page
+        return [
+            BranchInfo(
+                branch.name,
+                branch.fork_version,
+                branch.first_version,
+                branch.latest_version,
+                convert_time(branch.create_time_ms),
+                timedelta(milliseconds=branch.remaining_ms) if branch.HasField("remaining_ms") else None,
+                branch.stored_bytes,
+            )
+            for branch in page.branches
+        ]
+
+    async def publish_branch(
+        self,
+        name: str,
+        *,
+        tables: Sequence[str] | None = None,
+        branch_version: int | None = None,
+        request_id: str | None = None,
+        message: str = "",
+        timeout: float | None = None,
+    ) -> CommitResult:
+        """Applies the branch's changes of `tables`, or of all tables, as one version. A repetition is replayed.
+
+        A conflict with this database's changes, or another `branch_version`, raises `VersionConflictError`.
+        """
+        if tables is not None and (isinstance(tables, str) or not tables):
+            raise ValueError(f"tables is {tables!r}; expected None, or a list of at least one name")
+        job = self._runner.create_job(self.name, None, request_id, timeout)
+        publish = PublishBranch(branch=name, tables=tables, branch_version=branch_version, message=message)
+        return await self._runner.run_mutation(job, lambda: job.run_mutation(Request(publish_branch=publish)))
+
+    async def drop_branch(
+        self, name: str, *, request_id: str | None = None, timeout: float | None = None
+    ) -> CommitResult:
+        """Drops the branch that this call finds under `name`."""
+        job = self._runner.create_job(join_name(self.name, name), None, request_id, timeout)
+        return await self._runner.run_mutation(job, lambda: drop_by_name(job))
 
     async def restore(
         self,

@@ -48,6 +48,8 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     BLOCK_HAS_MARKED_ROWS: _ClassVar[FailureCode]
     ROW_NOT_FOUND: _ClassVar[FailureCode]
     TOO_MANY_HOLDS: _ClassVar[FailureCode]
+    TOO_MANY_BRANCHES: _ClassVar[FailureCode]
+    BRANCH_NOT_PUBLISHABLE: _ClassVar[FailureCode]
     TRANSACTION_NOT_FOUND: _ClassVar[FailureCode]
     TRANSACTION_CLOSED: _ClassVar[FailureCode]
     TRANSACTION_FENCED: _ClassVar[FailureCode]
@@ -108,6 +110,8 @@ SCHEMA_CHANGED: FailureCode
 BLOCK_HAS_MARKED_ROWS: FailureCode
 ROW_NOT_FOUND: FailureCode
 TOO_MANY_HOLDS: FailureCode
+TOO_MANY_BRANCHES: FailureCode
+BRANCH_NOT_PUBLISHABLE: FailureCode
 TRANSACTION_NOT_FOUND: FailureCode
 TRANSACTION_CLOSED: FailureCode
 TRANSACTION_FENCED: FailureCode

@@ -170,18 +170,20 @@ class GetErasure(_message.Message):
     def __init__(self, with_retained: bool = ..., expedited_position: _Optional[int] = ...) -> None: ...
 
 class ErasureStatus(_message.Message):
-    __slots__ = ("log_position", "pending_position", "retained", "is_dropped", "blocking_tables")
+    __slots__ = ("log_position", "pending_position", "retained", "is_dropped", "blocking_tables", "blocking_branches")
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     PENDING_POSITION_FIELD_NUMBER: _ClassVar[int]
     RETAINED_FIELD_NUMBER: _ClassVar[int]
     IS_DROPPED_FIELD_NUMBER: _ClassVar[int]
     BLOCKING_TABLES_FIELD_NUMBER: _ClassVar[int]
+    BLOCKING_BRANCHES_FIELD_NUMBER: _ClassVar[int]
     log_position: int
     pending_position: int
     retained: RetainedVersionsDescriptor
     is_dropped: bool
     blocking_tables: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, log_position: _Optional[int] = ..., pending_position: _Optional[int] = ..., retained: _Optional[_Union[RetainedVersionsDescriptor, _Mapping]] = ..., is_dropped: bool = ..., blocking_tables: _Optional[_Iterable[str]] = ...) -> None: ...
+    blocking_branches: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, log_position: _Optional[int] = ..., pending_position: _Optional[int] = ..., retained: _Optional[_Union[RetainedVersionsDescriptor, _Mapping]] = ..., is_dropped: bool = ..., blocking_tables: _Optional[_Iterable[str]] = ..., blocking_branches: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RetainedVersionsDescriptor(_message.Message):
     __slots__ = ("horizon", "latest_version", "tags")

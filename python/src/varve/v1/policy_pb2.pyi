@@ -62,17 +62,19 @@ class GetUsage(_message.Message):
     def __init__(self) -> None: ...
 
 class UsageDescriptor(_message.Message):
-    __slots__ = ("stored_bytes", "commit_count", "read_count", "policy", "next_block_id", "mark_horizon")
+    __slots__ = ("stored_bytes", "commit_count", "read_count", "policy", "next_block_id", "mark_horizon", "first_unshared_block_id")
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     COMMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
     READ_COUNT_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
     NEXT_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     MARK_HORIZON_FIELD_NUMBER: _ClassVar[int]
+    FIRST_UNSHARED_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     stored_bytes: int
     commit_count: int
     read_count: int
     policy: PolicySettings
     next_block_id: int
     mark_horizon: int
-    def __init__(self, stored_bytes: _Optional[int] = ..., commit_count: _Optional[int] = ..., read_count: _Optional[int] = ..., policy: _Optional[_Union[PolicySettings, _Mapping]] = ..., next_block_id: _Optional[int] = ..., mark_horizon: _Optional[int] = ...) -> None: ...
+    first_unshared_block_id: int
+    def __init__(self, stored_bytes: _Optional[int] = ..., commit_count: _Optional[int] = ..., read_count: _Optional[int] = ..., policy: _Optional[_Union[PolicySettings, _Mapping]] = ..., next_block_id: _Optional[int] = ..., mark_horizon: _Optional[int] = ..., first_unshared_block_id: _Optional[int] = ...) -> None: ...

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Strings;
 import com.google.common.primitives.UnsignedInts;
 import io.varve.client.internal.call.RunOrigin;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DeleteHold;
@@ -12,6 +13,7 @@ import io.varve.protocol.v1.DeleteTag;
 import io.varve.protocol.v1.EstimateRelease;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.GetTransaction;
+import io.varve.protocol.v1.ListBranches;
 import io.varve.protocol.v1.ListHistory;
 import io.varve.protocol.v1.ListHolds;
 import io.varve.protocol.v1.ReleaseEstimatePage;
@@ -342,6 +344,47 @@ public final class Database {
     }
 
     /**
+     * Returns a handle to a branch, and sends nothing. It works wherever that of a database does. Its {@link #getName} is the name
+     * that {@link VarveClient} takes for the branch.
+     */
+    public Database getBranch(String branch) {
+        return new Database(dispatcher, BranchNames.joinName(name, branch), null);
+    }
+
+    /** Creates a branch with the content of the latest version, and copies no block. The result has its first version. */
+    public CommitResult createBranch(String branch) {
+        return createBranch(branch, BranchOptions.DEFAULT);
+    }
+
+    public CommitResult createBranch(String branch, BranchOptions options) {
+        return options.startCreate(getBranch(branch)).awaitResult();
+    }
+
+    public CompletableFuture<CommitResult> createBranchAsync(String branch, BranchOptions options) {
+        return options.startCreate(getBranch(branch)).toFuture();
+    }
+
+    /** Lists the branches in name order. */
+    public List<BranchInfo> listBranches() {
+        return startListBranches().awaitResult();
+    }
+
+    public CompletableFuture<List<BranchInfo>> listBranchesAsync() {
+        return startListBranches().toFuture();
+    }
+
+    /** Like {@link VarveClient#dropDatabase(String)}, whose other forms also take the {@link #getName} of a branch. */
+    public CommitResult dropBranch(String branch) {
+        return VarveClient.startDrop(getBranch(branch), "", VarveClient.newDrop(false))
+                .awaitResult();
+    }
+
+    /** Starts a commit that applies the changes of {@code branch} to this database. */
+    public PublishBuilder newPublication(String branch) {
+        return new PublishBuilder(this, branch);
+    }
+
+    /**
      * Permanently removes the untagged versions below {@code beforeVersion}. Their blocks are freed in the background.
      *
      * @return the expiry horizon, which stops at the latest version, at any hold and at the base version of any open transaction
@@ -518,6 +561,14 @@ public final class Database {
                         version,
                         CommitResult.fromResponse(response).commitTime(),
                         response.getReceipt().getTagId()));
+    }
+
+    private Call<List<BranchInfo>> startListBranches() {
+        return startRead(
+                Request.newBuilder().setListBranches(ListBranches.getDefaultInstance()),
+                response -> response.getBranchPage().getBranchesList().stream()
+                        .map(BranchInfo::fromDescriptor)
+                        .toList());
     }
 
     private static DeleteTag.Builder selectTag(String tag) {

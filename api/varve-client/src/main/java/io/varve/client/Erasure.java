@@ -81,6 +81,14 @@ public final class Erasure {
                 .awaitResult();
     }
 
+    /** Asks the cluster for the branches that keep the erasure from completing, because they retain an expired version. Drop them. */
+    public List<String> listBlockingBranches() {
+        return database.startRead(
+                        Request.newBuilder().setGetErasure(GetErasure.getDefaultInstance()),
+                        response -> List.copyOf(response.getErasure().getBlockingBranchesList()))
+                .awaitResult();
+    }
+
     /**
      * Polls {@link #expediteAndCheck}, and returns false if {@code timeout} passes first.
      *

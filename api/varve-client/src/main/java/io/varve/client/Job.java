@@ -159,6 +159,11 @@ public final class Job {
         return VarveClient.startCreate(database, "").awaitResult();
     }
 
+    /** Creates the branch to whose handle the job belongs. See {@link Database#createBranch}. */
+    public CommitResult createBranch(BranchOptions options) {
+        return options.startCreate(database).awaitResult();
+    }
+
     /** Drops the job's database. See {@link VarveClient#dropDatabase} and {@link VarveClient#forceDropDatabase}. */
     public CommitResult dropDatabase(boolean isForced) {
         return VarveClient.startDrop(database, "", VarveClient.newDrop(isForced))

@@ -29,10 +29,16 @@ public final class CompactionCursor {
 
     /** Like {@link CompactionStep#runStep}, within the next window. */
     public CompactionStep runStep(Database database, String table, WriteOptions options) {
+        return runStep(database, table, 0, options);
+    }
+
+    /** Leaves the blocks below {@code minBlockId} unchanged. */
+    public CompactionStep runStep(Database database, String table, long minBlockId, WriteOptions options) {
         boolean isOlderWindow = isOlderWindowNext;
         // An older window that fails must not keep the newest blocks waiting.
         isOlderWindowNext = false;
-        BlockWindow window = new BlockWindow(isOlderWindow ? olderWindowId : newestWindowId, windowBlockCount);
+        BlockWindow window =
+                new BlockWindow(Math.max(minBlockId, isOlderWindow ? olderWindowId : newestWindowId), windowBlockCount);
         CompactionStep step = CompactionStep.runStep(database, table, options, window);
         if (step.hasMore()) {
             return step;

@@ -20,14 +20,15 @@ public final class ExpiredMarks {
     private long firstHorizon;
     private long nextBlockId;
 
-    /** Continues a pass through the blocks of {@code horizon}, the oldest retained version. It throws what {@link CompactionStep#runStep} does. */
-    public CompactionStep runStep(Database database, String table, long horizon, WriteOptions options) {
+    /** Continues a pass through the blocks from {@code minBlockId} on of {@code horizon}, the oldest retained version. It throws what {@link CompactionStep#runStep} does. */
+    public CompactionStep runStep(
+            Database database, String table, long horizon, long minBlockId, WriteOptions options) {
         if (nextBlockId == 0) {
             if (horizon == finishedHorizon) {
                 return new CompactionStep(0, 0, false);
             }
             firstHorizon = horizon;
-            nextBlockId = 1;
+            nextBlockId = Math.max(1, minBlockId);
         }
         List<BlockInfo> listed = TableSnapshot.find(database.getSnapshot(horizon), table)
                 .map(oldest -> oldest.listBlocksFrom(nextBlockId)

@@ -12,6 +12,7 @@ import io.varve.cli.command.ErrorReporter;
 import io.varve.cli.command.Invocation;
 import io.varve.cli.command.Plugins;
 import io.varve.cli.command.SignalHook;
+import io.varve.cli.database.BranchCommand;
 import io.varve.cli.database.DatabaseCommand;
 import io.varve.cli.history.DiffCommand;
 import io.varve.cli.history.ErasureCommand;
@@ -84,6 +85,7 @@ public final class VarveCommand implements Invocation.Holder {
             BlocksCommand.class,
             CatCommand.class,
             HistoryCommand.class,
+            BranchCommand.class,
             TagCommand.class,
             HoldCommand.class,
             OffsetCommand.class,

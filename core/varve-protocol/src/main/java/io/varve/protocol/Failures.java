@@ -17,7 +17,7 @@ public final class Failures {
         return Failure.newBuilder()
                 .setOutcomeClassValue(code.getNumber() / CODES_PER_CLASS)
                 .setCode(code)
-                .setMessage(message);
+                .setMessage(BranchNames.describeNames(message));
     }
 
     public static Response newResponse(FailureCode code, String message) {

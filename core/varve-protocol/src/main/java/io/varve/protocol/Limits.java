@@ -68,6 +68,12 @@ public final class Limits {
     public static final int MAX_TAGS_PER_DATABASE = 10_000;
     public static final int MAX_HOLDS_PER_DATABASE = 1000;
     public static final int MAX_HOLD_DAYS = 366;
+
+    /** Each commit of the parent writes the fork versions of its branches. */
+    public static final int MAX_BRANCHES_PER_DATABASE = 100;
+
+    public static final int MAX_BRANCH_DAYS = 366;
+
     public static final int MAX_WATCH_WAIT_MILLIS = 20_000;
     public static final int MAX_CONTINUATION_BYTES = 1024;
     public static final int MAX_PAGE_ENTRIES = 1000;

@@ -64,7 +64,7 @@ public final class RequestValidator {
             return;
         }
         if (!request.hasListDatabases()) {
-            validateName("Database name", request.getDatabase());
+            BranchNames.validateRequest(request);
         }
         if (kind == Requests.Kind.MUTATION || request.hasGetOutcome()) {
             validateIdentity(request);

@@ -58,6 +58,8 @@ public final class Requests {
             case COMMIT_ROWS, RESTORE_PAGE, SET_POLICY -> Kind.MUTATION;
             case LIST_POLICIES, PLAN_RESTORE, GET_USAGE -> Kind.READ;
             case ENCODE_ROWS, READ_ROWS, PLAN_SCAN, CHANGE_SCHEMA, PLAN_UPSERT, COPY_ROWS, PLAN_CHANGES -> Kind.READ;
+            case CREATE_BRANCH, PUBLISH_BRANCH -> Kind.MUTATION;
+            case LIST_BRANCHES -> Kind.READ;
             case GET_LOG_POSITION -> Kind.LEADER_READ;
             case GET_SNAPSHOT, LIST_BLOCKS, READ_BLOCK, GET_OUTCOME, LIST_TABLES, LIST_HISTORY, LIST_DATABASES ->
                 Kind.READ;
@@ -92,10 +94,11 @@ public final class Requests {
      * own, so that its commits do not wait behind its imports. No database has such a name, because it has a control character.
      */
     public static String getOwner(Request request) {
+        String database = BranchNames.getDatabase(request.getDatabase());
         return request.hasStageBatch()
                         || request.getGetLogPosition().getCredit().getIsBatch()
-                ? request.getDatabase() + "\nbatches"
-                : request.getDatabase();
+                ? database + "\nbatches"
+                : database;
     }
 
     /** Returns whether {@code request} reads a page of a listing at once. */
@@ -148,9 +151,10 @@ public final class Requests {
                         && entryBytes <= MAX_INLINE_ENTRY_BYTES);
     }
 
-    /** Returns the shard of {@code database}. The function is part of the storage format. */
+    /** Returns the shard of {@code database}, which its branches share. The function is part of the storage format. */
     public static int getShard(String database, int shardCount) {
-        long hash = Hashing.xxh3_64().hashBytesToLong(database.getBytes(StandardCharsets.UTF_8));
+        long hash = Hashing.xxh3_64()
+                .hashBytesToLong(BranchNames.getDatabase(database).getBytes(StandardCharsets.UTF_8));
         return (int) Long.remainderUnsigned(hash, shardCount);
     }
 

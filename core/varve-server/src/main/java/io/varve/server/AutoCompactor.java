@@ -18,6 +18,7 @@ import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.ShedException;
 import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardStatus;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.ListDatabases;
@@ -222,11 +223,22 @@ final class AutoCompactor implements AutoCloseable {
         UsageDescriptor usage = listedUsages.getOrDefault(database.getName(), UsageDescriptor.getDefaultInstance());
         CompactionStep none = new CompactionStep(0, 0, false);
         CompactionStep merge = usage.getPolicy().getAutoCompaction()
-                ? compactTable(database, table, () -> cursor.compaction().runStep(database, table, OPTIONS))
+                ? compactTable(
+                        database,
+                        table,
+                        () -> cursor.compaction().runStep(database, table, usage.getFirstUnsharedBlockId(), OPTIONS))
                 : none;
         CompactionStep marks = usage.getMarkHorizon() > 0
                 ? compactTable(
-                        database, table, () -> cursor.marks().runStep(database, table, usage.getMarkHorizon(), OPTIONS))
+                        database,
+                        table,
+                        () -> cursor.marks()
+                                .runStep(
+                                        database,
+                                        table,
+                                        usage.getMarkHorizon(),
+                                        usage.getFirstUnsharedBlockId(),
+                                        OPTIONS))
                 : none;
         return new CompactionStep(
                 merge.removedBlockCount() + marks.removedBlockCount(),
@@ -238,7 +250,7 @@ final class AutoCompactor implements AutoCloseable {
     private CompactionStep compactTable(Database database, String table, Supplier<CompactionStep> step) {
         try {
             return flowControl
-                    .newTask(database.getName(), QueuedWork.Lane.BULK, STEP_TIMEOUT_NANOS)
+                    .newTask(BranchNames.getDatabase(database.getName()), QueuedWork.Lane.BULK, STEP_TIMEOUT_NANOS)
                     .runBlocking(step);
         } catch (TableException | ShedException | NotFoundException e) {
             if (!executor.isShutdown() && !(e instanceof NotFoundException)) {

@@ -1,6 +1,6 @@
 package io.varve.cli.block;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.BlockInfo;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "blocks", description = "Lists the blocks of a table.")
-public final class BlocksCommand extends ReadCommand {
+public final class BlocksCommand extends DatabaseReadCommand {
     @Parameters(index = "0", paramLabel = "DB", description = "The database.")
     private String database = "";
 
@@ -24,7 +24,7 @@ public final class BlocksCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
+        Snapshot snapshot = snapshotOptions.getSnapshot(getDatabase(client, database));
         printResult(new Fields()
                 .add("version", snapshot.getVersion())
                 .addRows("blocks", snapshot.listBlocks(table), BlocksCommand::describeBlock));

@@ -2,7 +2,7 @@ package io.varve.cli.block;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.ByteSource;
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.TerminalText;
 import io.varve.client.Block;
@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "cat", description = "Writes the uncompressed bytes of blocks to stdout.")
-public final class CatCommand extends ReadCommand {
+public final class CatCommand extends DatabaseReadCommand {
     @Parameters(index = "0", paramLabel = "DB", description = "The database.")
     private String database = "";
 
@@ -34,7 +34,7 @@ public final class CatCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
+        Snapshot snapshot = snapshotOptions.getSnapshot(getDatabase(client, database));
         Iterable<byte[]> contents = blockIds.isEmpty()
                 ? Iterables.transform(snapshot.scanBlocks(table), Block::getContent)
                 : Iterables.transform(blockIds, blockId -> snapshot.readBlock(table, blockId));

@@ -7,6 +7,7 @@ import io.varve.cli.output.Fields;
 import io.varve.cli.output.TerminalText;
 import io.varve.client.Job;
 import io.varve.client.ReleaseEstimate;
+import io.varve.protocol.BranchNames;
 import java.io.Console;
 import java.io.IOException;
 import java.util.Optional;
@@ -64,7 +65,8 @@ public final class ConfirmationOptions {
                             estimate.versionCount(),
                             estimate.blockCount(),
                             estimate.storedBytes(),
-                            TerminalText.escapeLines(job.getDatabase().getName())));
+                            TerminalText.escapeLines(
+                                    BranchNames.describeNames(job.getDatabase().getName()))));
             checkState(answer != null && answer.strip().matches("(?i)y|yes"), "Not confirmed; nothing was removed");
             return mutation.apply(Optional.of(estimate));
         }

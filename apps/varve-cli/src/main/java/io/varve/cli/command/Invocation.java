@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.io.CountingOutputStream;
 import io.varve.cli.output.OutputFormat;
 import io.varve.cli.output.TerminalText;
+import io.varve.protocol.BranchNames;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
@@ -55,7 +56,7 @@ public final class Invocation {
 
     /** Prints progress or a diagnostic to stderr. */
     public void printMessage(String message) {
-        stderr.println(TerminalText.escapeLines(message));
+        stderr.println(TerminalText.escapeLines(BranchNames.describeNames(message)));
     }
 
     /** From now on, SIGINT and SIGTERM interrupt the command, which then cleans up and selects the exit code. */

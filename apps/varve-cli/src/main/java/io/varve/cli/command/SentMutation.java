@@ -2,6 +2,7 @@ package io.varve.cli.command;
 
 import io.varve.client.Job;
 import io.varve.client.RequestIdentity;
+import io.varve.protocol.BranchNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -10,8 +11,12 @@ import java.util.stream.Collectors;
 public record SentMutation(ClusterOptions cluster, Job job) {
     /** Returns the shell command that makes the outcome of {@code identity} final. */
     String formatResolveCommand(RequestIdentity identity) {
-        String database = job.getDatabase().getName();
+        String name = job.getDatabase().getName();
+        String database = BranchNames.getDatabase(name);
         List<String> words = new ArrayList<>();
+        if (BranchNames.isBranch(name)) {
+            addOption(words, "--branch", BranchNames.getBranch(name));
+        }
         if (identity.requestId() != null) {
             addOption(words, "--request-id", identity.requestId().toString());
         }

@@ -54,6 +54,11 @@ public final class SnapshotOptions {
      * run's, even if the latest version, the time or the tag now selects another.
      */
     public long runOnVersion(Job job, List<String> arguments, LongFunction<?> mutation) {
+        return runOnVersion(job, job.getDatabase(), arguments, mutation);
+    }
+
+    /** Selects a version of {@code source}, which need not be the database of {@code job}. */
+    public long runOnVersion(Job job, Database source, List<String> arguments, LongFunction<?> mutation) {
         if (isSpecified() && version != null) {
             Object unused = mutation.apply(version);
             return version;
@@ -62,7 +67,7 @@ public final class SnapshotOptions {
                 List.of(Objects.toString(time == null ? null : parseTime(time), ""), Objects.toString(tag, ""));
         AtomicLong selected = new AtomicLong();
         job.runOnce(Stream.concat(arguments.stream(), selector.stream()).toList(), () -> {
-            selected.set(getSnapshot(job.getDatabase()).getVersion());
+            selected.set(getSnapshot(source).getVersion());
             job.setResult(List.of(selected.get()));
             return mutation.apply(selected.get());
         });

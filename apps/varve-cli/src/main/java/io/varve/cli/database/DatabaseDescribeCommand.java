@@ -1,7 +1,7 @@
 package io.varve.cli.database;
 
 import com.google.common.base.Strings;
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.ClusterStatus;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "describe", description = "Shows the version, leader and tables of a database.")
-final class DatabaseDescribeCommand extends ReadCommand {
+final class DatabaseDescribeCommand extends DatabaseReadCommand {
     @Parameters(paramLabel = "NAME", description = "The database.")
     private String name = "";
 
@@ -22,7 +22,7 @@ final class DatabaseDescribeCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(name));
+        Snapshot snapshot = snapshotOptions.getSnapshot(getDatabase(client, name));
         ClusterStatus.ShardInfo shard = client.getClusterStatus().getShard(name);
         printResult(new Fields()
                 .add("name", name)

@@ -1,7 +1,7 @@
 package io.varve.cli.database;
 
 import io.varve.cli.command.ConfirmationOptions;
-import io.varve.cli.command.MutationCommand;
+import io.varve.cli.command.JobCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
@@ -16,8 +16,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "drop", description = "Removes a database and all of its versions permanently, and frees their blocks.")
-final class DatabaseDropCommand extends MutationCommand {
-    @Parameters(paramLabel = "NAME", description = "The database.")
+class DatabaseDropCommand extends JobCommand {
+    @Parameters(index = "0", paramLabel = "DB", description = "The database.")
     private String name = "";
 
     @Option(

@@ -1,7 +1,7 @@
 package io.varve.cli.history;
 
 import com.google.common.primitives.Longs;
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.BlockChange;
 import io.varve.client.Database;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "diff", description = "Lists the tables, or the blocks of one table, that differ between two versions.")
-public final class DiffCommand extends ReadCommand {
+public final class DiffCommand extends DatabaseReadCommand {
     @Parameters(index = "0", paramLabel = "DB", description = "The database.")
     private String databaseName = "";
 
@@ -37,7 +37,7 @@ public final class DiffCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        Database database = client.getDatabase(databaseName);
+        Database database = getDatabase(client, databaseName);
         long fromVersion = resolveVersion(database, from);
         long toVersion = to == null ? database.getSnapshot().getVersion() : resolveVersion(database, to);
         Diff diff = database.diff(fromVersion, toVersion);

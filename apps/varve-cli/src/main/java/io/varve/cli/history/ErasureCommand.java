@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
+import io.varve.cli.database.BranchCommand;
 import io.varve.cli.output.Fields;
+import io.varve.client.BranchInfo;
 import io.varve.client.Database;
 import io.varve.client.Erasure;
 import io.varve.client.HoldInfo;
@@ -13,6 +15,7 @@ import io.varve.client.NotFoundException;
 import io.varve.client.RetainedVersions;
 import io.varve.client.UnavailableException;
 import io.varve.client.VarveClient;
+import io.varve.protocol.BranchNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,8 +29,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "erasure",
         description =
-                "Shows whether the expired and dropped versions of a database are erased from the object store, or waits until they are. It also names the versions, tags and holds that remain.")
-public final class ErasureCommand extends ReadCommand {
+                "Shows whether the expired and dropped versions of a database are erased from the object store, or waits until they are. It also names the versions, tags, holds and branches that remain.")
+public final class ErasureCommand extends DatabaseReadCommand {
     private static final Duration BLOCKAGE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
     @Parameters(paramLabel = "DB", description = "The database. It may have been dropped.")
@@ -42,7 +45,7 @@ public final class ErasureCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        Database database = client.getDatabase(databaseName);
+        Database database = getDatabase(client, databaseName);
         Erasure erasure = database.getErasure();
         Optional<RetainedVersions> retained = erasure.getRetainedVersions();
         if (waitTimeout != null) {
@@ -50,8 +53,10 @@ public final class ErasureCommand extends ReadCommand {
         }
         boolean isComplete = waitTimeout != null || erasure.isComplete();
         List<String> blockingTables = isComplete ? List.of() : erasure.listBlockingTables();
+        List<String> blockingBranches = isComplete ? List.of() : erasure.listBlockingBranches();
         printResult(new Fields()
                 .add("complete", isComplete)
+                .add("blocking_branches", blockingBranches)
                 .add("blocking_tables", blockingTables)
                 .add(
                         "retained_versions",
@@ -63,7 +68,14 @@ public final class ErasureCommand extends ReadCommand {
                 .addRows(
                         "retained_holds",
                         retained.isPresent() ? listHolds(database) : List.of(),
-                        HoldCommand::describeHold));
+                        HoldCommand::describeHold)
+                .addRows(
+                        "retained_branches",
+                        retained.isPresent() ? listBranches(database) : List.of(),
+                        BranchCommand::describeBranch));
+        if (!blockingBranches.isEmpty()) {
+            getInvocation().printMessage("warning: " + describeBranches(blockingBranches));
+        }
         if (!blockingTables.isEmpty()) {
             getInvocation().printMessage("warning: " + describeBlockage(blockingTables));
         }
@@ -74,7 +86,7 @@ public final class ErasureCommand extends ReadCommand {
                                         .formatted(versions.latestVersion())));
     }
 
-    /** Fails at once if a table blocks the erasure, because only a further expiry can end that. */
+    /** Fails at once if a table or a branch blocks the erasure, because only a further expiry or a drop can end that. */
     private void awaitErasure(Erasure erasure, Duration timeout) throws IOException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         try {
@@ -85,6 +97,12 @@ public final class ErasureCommand extends ReadCommand {
                     if (erasure.awaitCompletion(isLastCheck ? remaining : BLOCKAGE_CHECK_INTERVAL)) {
                         return;
                     }
+                    List<String> branches = erasure.listBlockingBranches();
+                    checkState(
+                            branches.isEmpty(),
+                            "The erasure of database '%s' cannot complete: %s",
+                            databaseName,
+                            describeBranches(branches));
                     List<String> tables = erasure.listBlockingTables();
                     checkState(
                             tables.isEmpty(),
@@ -116,6 +134,19 @@ public final class ErasureCommand extends ReadCommand {
             // It has been dropped since, or has an unfinished restore from a backup.
             return List.of();
         }
+    }
+
+    private static List<BranchInfo> listBranches(Database database) {
+        try {
+            return BranchNames.isBranch(database.getName()) ? List.of() : database.listBranches();
+        } catch (NotFoundException e) {
+            return List.of();
+        }
+    }
+
+    private static String describeBranches(List<String> branches) {
+        return "the branches %s retain the content of an expired version. Remove them with 'varve branch drop'"
+                .formatted(branches);
     }
 
     private static String describeBlockage(List<String> tables) {

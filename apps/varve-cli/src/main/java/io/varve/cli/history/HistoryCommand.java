@@ -2,7 +2,7 @@ package io.varve.cli.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.Database;
@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "history", description = "Lists the versions of a database, newest first.")
-public final class HistoryCommand extends ReadCommand {
+public final class HistoryCommand extends DatabaseReadCommand {
     @Parameters(paramLabel = "DB", description = "The database.")
     private String databaseName = "";
 
@@ -29,7 +29,7 @@ public final class HistoryCommand extends ReadCommand {
     @Override
     protected void runRead(VarveClient client) throws IOException {
         checkArgument(limit >= 1, "--limit is %s; expected at least 1", limit);
-        Database database = client.getDatabase(databaseName);
+        Database database = getDatabase(client, databaseName);
         long maxVersion = snapshotOptions.getSnapshot(database).getVersion();
         printResult(new Fields()
                 .addRows(

@@ -1,7 +1,7 @@
 package io.varve.cli.history;
 
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.MutationCommand;
-import io.varve.cli.command.ReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.HoldInfo;
@@ -63,14 +63,14 @@ public final class HoldCommand {
     }
 
     @Command(name = "list", description = "Lists the holds of a database that have not ended.")
-    static final class ListCommand extends ReadCommand {
+    static final class ListCommand extends DatabaseReadCommand {
         @Parameters(paramLabel = "DB", description = "The database.")
         private String databaseName = "";
 
         @Override
         protected void runRead(VarveClient client) throws IOException {
             printResult(new Fields()
-                    .addRows("holds", client.getDatabase(databaseName).listHolds(), HoldCommand::describeHold));
+                    .addRows("holds", getDatabase(client, databaseName).listHolds(), HoldCommand::describeHold));
         }
     }
 

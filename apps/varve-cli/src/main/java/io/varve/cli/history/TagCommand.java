@@ -1,7 +1,7 @@
 package io.varve.cli.history;
 
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.MutationCommand;
-import io.varve.cli.command.ReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.Database;
@@ -56,14 +56,14 @@ public final class TagCommand {
     }
 
     @Command(name = "list", description = "Lists the tags of a database.")
-    static final class ListCommand extends ReadCommand {
+    static final class ListCommand extends DatabaseReadCommand {
         @Parameters(paramLabel = "DB", description = "The database.")
         private String databaseName = "";
 
         @Override
         protected void runRead(VarveClient client) throws IOException {
             printResult(new Fields()
-                    .addRows("tags", client.getDatabase(databaseName).listTags(), TagCommand::describeTag));
+                    .addRows("tags", getDatabase(client, databaseName).listTags(), TagCommand::describeTag));
         }
     }
 

@@ -2,7 +2,7 @@ package io.varve.cli.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.client.ChangeFeed;
 import io.varve.client.Database;
 import io.varve.client.UnavailableException;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "watch", description = "Prints each new version on one line as it is committed, with no gap or repeat.")
-public final class WatchCommand extends ReadCommand {
+public final class WatchCommand extends DatabaseReadCommand {
     @Parameters(paramLabel = "DB", description = "The database.")
     private String databaseName = "";
 
@@ -31,7 +31,7 @@ public final class WatchCommand extends ReadCommand {
     @Override
     protected void runRead(VarveClient client) throws IOException {
         checkArgument(limit >= 1, "--limit is %s; expected at least 1", limit);
-        Database database = client.getDatabase(databaseName);
+        Database database = getDatabase(client, databaseName);
         // This read also makes an unreachable cluster an error at the start. Later outages are waited out.
         long latestVersion = database.getSnapshot().getVersion();
         long startVersion = afterVersion == null ? latestVersion : afterVersion;

@@ -3,7 +3,7 @@ package io.varve.cli.offset;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.cli.command.CommitCommandBase;
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.Database;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {OffsetCommand.ListCommand.class, OffsetCommand.SetCommand.class})
 public final class OffsetCommand {
     @Command(name = "list", description = "Lists the offsets that are not zero.")
-    static final class ListCommand extends ReadCommand {
+    static final class ListCommand extends DatabaseReadCommand {
         @Parameters(paramLabel = "DB", description = "The database.")
         private String databaseName = "";
 
@@ -37,7 +37,7 @@ public final class OffsetCommand {
 
         @Override
         protected void runRead(VarveClient client) throws IOException {
-            Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(databaseName));
+            Snapshot snapshot = snapshotOptions.getSnapshot(getDatabase(client, databaseName));
             printResult(new Fields()
                     .add("version", snapshot.getVersion())
                     .addRows(

@@ -1,8 +1,8 @@
 package io.varve.cli.outcome;
 
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.Invocation;
 import io.varve.cli.command.MutationCommand;
-import io.varve.cli.command.ReadCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.CommitResult;
 import io.varve.client.Outcome;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "outcome", description = "Looks up a request. One that is not found may still execute.")
-public final class OutcomeCommand extends ReadCommand {
+public final class OutcomeCommand extends DatabaseReadCommand {
     @Parameters(paramLabel = "DB", description = "The database.")
     private String database = "";
 
@@ -23,7 +23,7 @@ public final class OutcomeCommand extends ReadCommand {
     @Override
     protected void runRead(VarveClient client) throws IOException {
         printResult(describeOutcome(
-                getInvocation(), client.getDatabase(database).getOutcome(identityOptions.getIdentity())));
+                getInvocation(), getDatabase(client, database).getOutcome(identityOptions.getIdentity())));
     }
 
     static Fields describeOutcome(Invocation invocation, Outcome outcome) {

@@ -1,5 +1,6 @@
 package io.varve.cli.outcome;
 
+import io.varve.cli.command.BranchOption;
 import io.varve.cli.command.ClusterOptions;
 import io.varve.cli.command.SentMutation;
 import io.varve.cli.command.Subcommand;
@@ -21,13 +22,16 @@ public final class ResolveCommand extends Subcommand {
     private IdentityOptions identityOptions = new IdentityOptions();
 
     @Mixin
+    private BranchOption branch = new BranchOption();
+
+    @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
     @Override
     protected void runCommand() throws IOException {
         RequestIdentity identity = identityOptions.getIdentity();
         try (VarveClient client = cluster.openClient()) {
-            Job job = client.getDatabase(database).newJob(identity.idempotencyKey(), identity.requestId());
+            Job job = branch.getDatabase(client, database).newJob(identity.idempotencyKey(), identity.requestId());
             getInvocation().recordMutation(new SentMutation(cluster, job));
             printResult(OutcomeCommand.describeOutcome(
                     getInvocation(), job.getDatabase().resolve(identity)));

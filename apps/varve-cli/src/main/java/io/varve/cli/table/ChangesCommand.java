@@ -1,6 +1,6 @@
 package io.varve.cli.table;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.output.Fields;
 import io.varve.cli.output.OutputFormat;
 import io.varve.client.Database;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "changes",
         description = "Prints the rows of a typed table that a range of versions inserted and deleted.")
-public final class ChangesCommand extends ReadCommand {
+public final class ChangesCommand extends DatabaseReadCommand {
     @Mixin
     private TableArguments target = new TableArguments();
 
@@ -46,7 +46,7 @@ public final class ChangesCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        Database database = client.getDatabase(target.database);
+        Database database = getDatabase(client, target.database);
         TableChanges allChanges = toVersion == null
                 ? TableChanges.open(database, target.table, fromVersion)
                 : TableChanges.open(database, target.table, fromVersion, toVersion);

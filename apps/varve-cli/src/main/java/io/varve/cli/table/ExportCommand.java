@@ -1,7 +1,7 @@
 package io.varve.cli.table;
 
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.ProgressBar;
-import io.varve.cli.command.ReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.VarveClient;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "export", description = "Writes the rows of a table to stdout or to a file.")
-public final class ExportCommand extends ReadCommand {
+public final class ExportCommand extends DatabaseReadCommand {
     @Mixin
     private TableArguments source = new TableArguments();
 
@@ -29,7 +29,7 @@ public final class ExportCommand extends ReadCommand {
     protected void runRead(VarveClient client) throws IOException {
         FileFormat format = output.selectFormat();
         TableSnapshot table =
-                TableSnapshot.open(snapshotOptions.getSnapshot(client.getDatabase(source.database)), source.table);
+                TableSnapshot.open(snapshotOptions.getSnapshot(getDatabase(client, source.database)), source.table);
         Fields result = new Fields().add("version", table.getVersion());
         Optional<Path> file = output.writeOutput(getInvocation(), format, target -> {
             try (ProgressBar progress = new ProgressBar(getInvocation(), "Exporting", ProgressBar.UNKNOWN_TOTAL)) {

@@ -2,7 +2,7 @@ package io.varve.cli.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.cli.output.OutputFormat;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "sql", description = "Runs a read-only SQL query on the tables of one version.")
-public final class SqlCommand extends ReadCommand {
+public final class SqlCommand extends DatabaseReadCommand {
     @Parameters(index = "0", paramLabel = "DB", description = "The database.")
     private String database = "";
 
@@ -38,7 +38,7 @@ public final class SqlCommand extends ReadCommand {
     @Override
     protected void runRead(VarveClient client) throws IOException {
         String sql = query.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : query;
-        Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
+        Snapshot snapshot = snapshotOptions.getSnapshot(getDatabase(client, database));
         boolean isJson = getInvocation().getFormat() == OutputFormat.JSON;
         AtomicLong scannedBytes = new AtomicLong();
         if (output.isRequested()) {

@@ -1,6 +1,6 @@
 package io.varve.cli.table;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.VarveClient;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "describe", description = "Shows the columns and the size of a typed table.")
-final class TableDescribeCommand extends ReadCommand {
+final class TableDescribeCommand extends DatabaseReadCommand {
     @Mixin
     private TableArguments source = new TableArguments();
 
@@ -22,7 +22,7 @@ final class TableDescribeCommand extends ReadCommand {
     @Override
     protected void runRead(VarveClient client) throws IOException {
         TableSnapshot table =
-                TableSnapshot.open(snapshotOptions.getSnapshot(client.getDatabase(source.database)), source.table);
+                TableSnapshot.open(snapshotOptions.getSnapshot(getDatabase(client, source.database)), source.table);
         TableSnapshot.Size size = table.computeSize();
         printResult(addColumns(
                 new Fields()

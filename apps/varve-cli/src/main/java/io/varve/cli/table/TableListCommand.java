@@ -1,6 +1,6 @@
 package io.varve.cli.table;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.Snapshot;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "list", description = "Lists the tables of a database.")
-final class TableListCommand extends ReadCommand {
+final class TableListCommand extends DatabaseReadCommand {
     @Parameters(paramLabel = "DB", description = "The database.")
     private String database = "";
 
@@ -24,7 +24,7 @@ final class TableListCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
+        Snapshot snapshot = snapshotOptions.getSnapshot(getDatabase(client, database));
         printResult(new Fields()
                 .add("version", snapshot.getVersion())
                 .addRows("tables", snapshot.listTables(), TableListCommand::describeTable));

@@ -1,6 +1,6 @@
 package io.varve.cli.transaction;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.TransactionInfo;
 import io.varve.client.VarveClient;
@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "describe", description = "Shows an open or closed transaction.")
-final class TransactionDescribeCommand extends ReadCommand {
+final class TransactionDescribeCommand extends DatabaseReadCommand {
     @Parameters(index = "0", paramLabel = "DB", description = "The database.")
     private String database = "";
 
@@ -18,7 +18,7 @@ final class TransactionDescribeCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        printResult(describeTransaction(client.getDatabase(database).getTransaction(id)));
+        printResult(describeTransaction(getDatabase(client, database).getTransaction(id)));
     }
 
     static Fields describeTransaction(TransactionInfo transaction) {

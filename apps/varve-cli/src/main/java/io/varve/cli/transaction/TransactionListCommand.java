@@ -1,6 +1,6 @@
 package io.varve.cli.transaction;
 
-import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.DatabaseReadCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.VarveClient;
 import java.io.IOException;
@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "list", description = "Lists the open transactions of a database and their leases, oldest first.")
-final class TransactionListCommand extends ReadCommand {
+final class TransactionListCommand extends DatabaseReadCommand {
     @Parameters(paramLabel = "DB", description = "The database.")
     private String database = "";
 
@@ -17,7 +17,7 @@ final class TransactionListCommand extends ReadCommand {
         printResult(new Fields()
                 .addRows(
                         "transactions",
-                        client.getDatabase(database).listTransactions(),
+                        getDatabase(client, database).listTransactions(),
                         TransactionDescribeCommand::describeTransaction));
     }
 }

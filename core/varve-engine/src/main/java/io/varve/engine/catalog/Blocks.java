@@ -49,12 +49,12 @@ public final class Blocks {
                 request.getDatabase(),
                 list.getTable(),
                 list.getVersion(),
-                lineage -> new BlockCursor(view, tableKey, requestedId, lineage).getNextKey());
+                lineage -> new BranchBlockCursor(view, tableKey, requestedId, lineage).getNextKey());
         TableDefinition definition = table.definition();
-        BlockCursor cursor =
-                new BlockCursor(view, tableKey, Math.max(requestedId, definition.getFirstBlockId()), table.lineage());
-        BlockPage.Builder page =
-                BlockPage.newBuilder().setTable(Tables.describeTable(view, list.getTable(), tableKey, definition));
+        BranchBlockCursor cursor = new BranchBlockCursor(
+                view, tableKey, Math.max(requestedId, definition.getFirstBlockId()), table.lineage());
+        BlockPage.Builder page = BlockPage.newBuilder()
+                .setTable(Tables.describeTable(view, list.getTable(), tableKey, definition, table.lineage()));
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
         long resetVersion =
                 Math.max(database.getFirstVersion(), Lineage.findLastRestoreVersion(view, tableKey, database));
@@ -127,14 +127,25 @@ public final class Blocks {
 
     /** Returns a block of the version of {@code lineage}, in which its table starts at {@code firstBlockId}. */
     static LocatedBlock getLiveBlock(IndexView view, String table, byte[] key, long firstBlockId, Lineage lineage) {
-        LocatedBlock block = findBlock(view, key);
+        LocatedBlock block = findBlock(view, key, lineage);
         long blockId = decodeBlockId(key);
-        if (block == null || blockId < firstBlockId || !lineage.containsBlock(block)) {
+        if (block == null || blockId < firstBlockId) {
             throw newNotFoundException(table, blockId, lineage.getVersion());
         }
         return block;
     }
 
+    /** Returns the block if {@code lineage} has added or inherited it, and has not removed it. A truncation can still hide it. */
+    static @Nullable LocatedBlock findBlock(IndexView view, byte[] key, Lineage lineage) {
+        Inheritance inheritance = Inheritance.findOwner(lineage, decodeBlockId(key));
+        if (inheritance != null) {
+            return InheritedBlocks.findBlock(view, key, lineage, inheritance);
+        }
+        LocatedBlock block = findBlock(view, key);
+        return block != null && lineage.containsBlock(block) ? block : null;
+    }
+
+    /** Returns a block that the database of {@code key} owns, whichever versions have it. */
     static @Nullable LocatedBlock findBlock(IndexView view, byte[] key) {
         LocatedBlock block = LIVE_BLOCKS.get(view, key);
         ByteString removed = block == null ? view.get(Family.REMOVED_BLOCKS, key) : null;
@@ -147,6 +158,10 @@ public final class Blocks {
         byte[] key = Keys.append(tableKey, change.getRemovedBlockIds(index));
         LocatedBlock block = getLiveBlock(decision.getView(), change.getTable(), key, firstBlockId, lineage);
         RowMarker.checkRemoval(decision.getView(), key, lineage, change, index);
+        if (Inheritance.findOwner(lineage, decodeBlockId(key)) != null) {
+            InheritedBlocks.putRemoval(decision.getBatch(), key, lineage.getVersion() + 1);
+            return block;
+        }
         decision.getBatch().delete(Family.BLOCKS, key);
         decision.getBatch()
                 .put(
@@ -183,7 +198,7 @@ public final class Blocks {
         List<Runnable> reads = new ArrayList<>();
         for (long blockId : blockIds) {
             byte[] key = Keys.append(tableKey, blockId);
-            reads.add(() -> findBlock(view, key));
+            reads.add(() -> findBlock(view, key, lineage));
             reads.add(() -> DeletionVectors.prefetchVector(view, key, lineage));
         }
         view.prefetch(reads);

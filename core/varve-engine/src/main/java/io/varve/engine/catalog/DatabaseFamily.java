@@ -34,9 +34,11 @@ public enum DatabaseFamily {
             DatabaseEntry.Builder database = Databases.DATABASES.parseValue(value).toBuilder()
                     .clearLogPosition()
                     .clearImportPosition()
+                    .clearForkVersions()
                     .clearSourceDatabase()
                     .clearAwaitsFinalVersion()
                     .clearUpdateTimeUs();
+
             if (database.hasPreparedCommit()) {
                 database.getPreparedCommitBuilder().clearFingerprint();
             }
@@ -149,7 +151,11 @@ public enum DatabaseFamily {
     INSERTIONS(Family.INSERTIONS, Removal.PURGED) {
         @Override
         boolean isNeeded(GarbageScan scan, byte[] key, ByteString value) {
-            return getWrittenVersion(key, value) >= Retention.getHorizon(scan.getDatabase());
+            DatabaseEntry database = scan.getDatabase();
+            long version = getWrittenVersion(key, value);
+            // A publication compares the insertions on both sides since the fork.
+            return version >= (database.hasFork() ? database.getFirstVersion() : Retention.getHorizon(database))
+                    || database.getForkVersionsList().stream().anyMatch(forkVersion -> version > forkVersion);
         }
     },
     DELETION_VECTORS(Family.DELETION_VECTORS, Removal.PURGED) {
@@ -170,7 +176,8 @@ public enum DatabaseFamily {
             return null;
         }
     },
-    TABLE_RESTORES(Family.TABLE_RESTORES, Removal.DELETED);
+    TABLE_RESTORES(Family.TABLE_RESTORES, Removal.DELETED),
+    INHERITED_REMOVALS(Family.INHERITED_REMOVALS, Removal.DELETED);
 
     /** What happens to an entry that no retained version needs. */
     private enum Removal {

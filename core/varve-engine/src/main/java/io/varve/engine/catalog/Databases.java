@@ -68,6 +68,7 @@ public final class Databases {
                     database,
                     "the drop was confirmed only for the versions below " + drop.getMaxHorizon());
         }
+        Branches.checkNoBranches(decision.getView(), request.getDatabase(), database);
         if (!drop.getForce() && (hasOpenTransaction || database.getTagCount() > 0)) {
             throw new FailureException(
                     FailureCode.DATABASE_IN_USE,
@@ -75,16 +76,22 @@ public final class Databases {
                             + (hasOpenTransaction ? "open transactions" : "tags")
                             + ", so only a forced drop removes it");
         }
-        ReleaseQueue.addDatabase(decision, request.getDatabase());
-        putDatabase(
+        markDropped(
                 decision,
                 request.getDatabase(),
-                (database.hasPendingUpdate() ? DatabaseUpdate.abandonUpdate(database) : database)
-                        .toBuilder().setDropped(true).clearAwaitsFinalVersion());
+                database.hasPendingUpdate() ? DatabaseUpdate.abandonUpdate(database) : database);
         return Response.newBuilder()
                 .setReceipt(newReceipt(
                         request, database.getVersion(), decision.getWallTime().millis()))
                 .build();
+    }
+
+    static void markDropped(Decision decision, String name, DatabaseEntry database) {
+        ReleaseQueue.addDatabase(decision, name);
+        putDatabase(decision, name, database.toBuilder().setDropped(true).clearAwaitsFinalVersion());
+        if (database.hasFork()) {
+            Branches.releaseFork(decision, name, database);
+        }
     }
 
     /** Returns the entry that {@code drop} marks as dropped, if the name still has what its caller saw (R19). */
@@ -121,6 +128,7 @@ public final class Databases {
                 scan.recordSeek();
             }
             if (!database.getDropped()
+                    && (!database.hasFork() || list.getOnlyAutoCompacted())
                     && (!list.getOnlyAutoCompacted()
                             || Policies.needsCompactor(Policies.resolvePolicy(view, name), database))) {
                 scan.addEntry(describeDatabase(view, name, database, list.getWithUsage()), page::addDatabases);
@@ -194,6 +202,10 @@ public final class Databases {
         DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
         ReadOnly.checkWritable(
                 request.getDatabase(), Policies.resolvePolicy(decision.getView(), request.getDatabase()));
+        if (database.getPreparedCommit().hasPublication()) {
+            // R97: the publication may already have found this job's key unused.
+            PreparedCommits.undoIfPresent(decision, request.getDatabase(), database);
+        }
         return Response.newBuilder()
                 .setReceipt(newReceipt(
                         request, database.getVersion(), decision.getWallTime().millis()))

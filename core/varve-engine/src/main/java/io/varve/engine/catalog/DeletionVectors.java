@@ -45,15 +45,15 @@ public final class DeletionVectors {
 
     /** Returns the vector of a block, which the retained version of {@code lineage} must contain. */
     static DeletionVector findVector(IndexView view, byte[] blockKey, Lineage lineage) {
-        return readVector(view, blockKey, findEntry(view, blockKey, lineage));
+        return readVector(view, blockKey, findEntry(view, blockKey, lineage), lineage);
     }
 
-    static DeletionVector readVector(IndexView view, byte[] blockKey, DeletionVectorRecord entry) {
+    static DeletionVector readVector(IndexView view, byte[] blockKey, DeletionVectorRecord entry, Lineage lineage) {
         if (entry.getBaseVersion() == 0) {
             return CatalogRecords.toMessage(entry);
         }
         DeletionVectorRecord base =
-                requireNonNull(ENTRIES.get(view, VersionedEntries.encodeKey(blockKey, entry.getBaseVersion())));
+                requireNonNull(ENTRIES.get(view, Inheritance.encodeKey(lineage, blockKey, entry.getBaseVersion())));
         return uniteRows(entry.getVersion(), CatalogRecords.toMessage(base), CatalogRecords.toMessage(entry));
     }
 
@@ -61,7 +61,7 @@ public final class DeletionVectors {
     static void prefetchVector(IndexView view, byte[] blockKey, Lineage lineage) {
         long baseVersion = findEntry(view, blockKey, lineage).getBaseVersion();
         if (baseVersion != 0) {
-            view.get(Family.DELETION_VECTORS, VersionedEntries.encodeKey(blockKey, baseVersion));
+            view.get(Family.DELETION_VECTORS, Inheritance.encodeKey(lineage, blockKey, baseVersion));
         }
     }
 
@@ -112,20 +112,26 @@ public final class DeletionVectors {
 
     /** Returns whether any version has marked a row in the range of {@code blocks}, which are in id order, and loads their pages. */
     static boolean prefetchRange(IndexView view, byte[] tableKey, Lineage lineage, List<BlockDescriptor> blocks) {
-        if (blocks.isEmpty()
-                || !lineage.getDatabase().getHasDeletionVectors()
-                || !view.scan(
-                                Family.DELETION_VECTORS,
-                                Keys.append(tableKey, blocks.get(0).getId()),
-                                Keys.append(
-                                        tableKey, blocks.get(blocks.size() - 1).getId() + 1))
-                        .next()) {
+        if (blocks.isEmpty() || !lineage.getDatabase().getHasDeletionVectors()) {
+            return false;
+        }
+        Inheritance inheritance = lineage.getInheritance();
+        if (!hasEntries(view, tableKey, blocks)
+                && (inheritance == null || !hasEntries(view, inheritance.mapKey(tableKey), blocks))) {
             return false;
         }
         view.prefetch(blocks.stream()
                 .<Runnable>map(block -> () -> prefetchVector(view, Keys.append(tableKey, block.getId()), lineage))
                 .toList());
         return true;
+    }
+
+    private static boolean hasEntries(IndexView view, byte[] tableKey, List<BlockDescriptor> blocks) {
+        return view.scan(
+                        Family.DELETION_VECTORS,
+                        Keys.append(tableKey, blocks.get(0).getId()),
+                        Keys.append(tableKey, blocks.get(blocks.size() - 1).getId() + 1))
+                .next();
     }
 
     /** R61: refuses to show {@code block} to a caller that would take its marked rows for rows of the table. */

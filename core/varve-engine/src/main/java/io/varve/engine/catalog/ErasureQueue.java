@@ -60,6 +60,7 @@ public final class ErasureQueue {
                             view, request.getDatabase(), findQueuedPosition(view, request.getDatabase()))
                     .ifPresent(status::setPendingPosition);
         }
+        BranchErasures.addBlockages(view, request.getDatabase(), database, status);
         status.addAllBlockingTables(BlockedErasures.listTables(view, request.getDatabase(), database));
         if (request.getGetErasure().getWithRetained()) {
             if (database.getDropped() && !database.hasPendingImport()) {

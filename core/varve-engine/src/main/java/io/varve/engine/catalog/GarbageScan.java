@@ -311,6 +311,12 @@ final class GarbageScan {
             return true;
         }
         byte[] blockKey = DeletionVectors.decodeBlockKey(key);
+        if (Blocks.decodeBlockId(blockKey) < database.getFork().getFirstBlockId()) {
+            return isInRetainedVersion(
+                    decodeTable(key),
+                    version,
+                    lineage -> usesEntry(DeletionVectors.findEntry(view, blockKey, lineage), version));
+        }
         LocatedBlock block = Blocks.findBlock(view, blockKey);
         return block != null
                 && isInRetainedVersion(
@@ -386,6 +392,11 @@ final class GarbageScan {
      * after each restore.
      */
     private boolean isInRetainedVersion(String table, long writtenVersion, Predicate<Lineage> isInVersion) {
+
+        if (writtenVersion < database.getFirstVersion()) {
+            // A dropped predecessor wrote it, although a branch may inherit another entry with that version.
+            return false;
+        }
         Long version = retention.findCeiling(writtenVersion);
         while (version != null) {
             Lineage lineage = getLineage(table, version);

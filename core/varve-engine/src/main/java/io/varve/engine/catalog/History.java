@@ -71,6 +71,12 @@ public final class History {
         String name = request.getDatabase();
         Watch watch = request.getWatch();
         DatabaseEntry head = Databases.findEntry(query.getView(), name);
+        if (head != null && head.hasFork() && !head.getDropped() && watch.getAfterVersion() < head.getFirstVersion()) {
+            throw new FailureException(
+                    FailureCode.DATABASE_NOT_FOUND,
+                    "Database '" + name + "' was created at version " + head.getFirstVersion()
+                            + ", so no version of it follows version " + watch.getAfterVersion());
+        }
         if (head != null && Databases.isDroppedSince(query.getView(), name, watch.getAfterVersion())) {
             throw new FailureException(
                     FailureCode.DATABASE_NOT_FOUND,

@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.InsertionEntry;
@@ -21,14 +22,13 @@ import java.util.Set;
 
 /** Detects the conflict that no removed block reveals: two commits that each insert rows that the other would replace. */
 final class Insertions {
-    private static final StateFamily<InsertionEntry> INSERTIONS =
-            new StateFamily<>(Family.INSERTIONS, InsertionEntry.parser());
-    private static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+    static final StateFamily<InsertionEntry> INSERTIONS = new StateFamily<>(Family.INSERTIONS, InsertionEntry.parser());
+    static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
 
     /** Bounds the work of one check. Beyond it the commit conflicts, and its next attempt names a later version. */
     private static final int MAX_SCANNED_BYTES = 512 << 10;
 
-    private record Selection(ByteString lower, ByteString upper, Set<Integer> hashes) {
+    record Selection(ByteString lower, ByteString upper, Set<Integer> hashes) {
         boolean overlaps(InsertionEntry.Bounds inserted) {
             return ORDER.compare(lower, inserted.getUpper()) <= 0
                     && ORDER.compare(upper, inserted.getLower()) >= 0
@@ -52,19 +52,27 @@ final class Insertions {
                             + change.getNoInsertion().getSinceVersion());
         }
         if (change.hasInsertion()) {
-            InsertionEntry.Builder entry = InsertionEntry.newBuilder();
-            for (ColumnBounds bounds : change.getInsertion().getBoundsList()) {
-                entry.addBoundsBuilder()
-                        .setColumn(bounds.getColumn())
-                        .setLower(bounds.getLower())
-                        .setUpper(bounds.getUpper())
-                        .addAllHashes(bounds.getHashesList());
+            InsertionEntry.Builder entry = InsertionEntry.newBuilder()
+                    .addAllBounds(Lists.transform(change.getInsertion().getBoundsList(), Insertions::toRecord));
+            if (database.hasFork() && change.hasNoInsertion()) {
+                entry.setHasSelection(true)
+                        .addAllSelection(
+                                Lists.transform(change.getNoInsertion().getBoundsList(), Insertions::toRecord));
             }
             INSERTIONS.put(
                     decision.getBatch(),
                     VersionedEntries.encodeKey(tableKey, database.getVersion() + 1),
                     entry.build());
         }
+    }
+
+    private static InsertionEntry.Bounds toRecord(ColumnBounds bounds) {
+        return InsertionEntry.Bounds.newBuilder()
+                .setColumn(bounds.getColumn())
+                .setLower(bounds.getLower())
+                .setUpper(bounds.getUpper())
+                .addAllHashes(bounds.getHashesList())
+                .build();
     }
 
     private static boolean mayConflict(IndexView view, DatabaseEntry database, byte[] tableKey, NoInsertion condition) {
@@ -96,7 +104,7 @@ final class Insertions {
         return false;
     }
 
-    private static boolean overlaps(InsertionEntry entry, Map<String, Selection> selected) {
+    static boolean overlaps(InsertionEntry entry, Map<String, Selection> selected) {
         return entry.getBoundsList().stream().allMatch(inserted -> {
             Selection selection = selected.get(inserted.getColumn());
             return selection == null || selection.overlaps(inserted);

@@ -2,6 +2,7 @@ package io.varve.engine.catalog;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.KeyEntry;
+import io.varve.engine.format.ReceiptRecord;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
@@ -69,6 +70,17 @@ public final class KeyEntries {
                 KeyEntry.newBuilder().setImportId(importId).build());
     }
 
+    /** Like {@link #completeImport}, for the keys that the publication of a branch carries. */
+    static void completePublication(Decision decision, String database, long importId, ReceiptRecord receipt) {
+        ENTRIES.put(
+                decision.getBatch(),
+                encodeCompletionKey(database, importId),
+                KeyEntry.newBuilder()
+                        .setImportId(importId)
+                        .setPublicationReceipt(receipt)
+                        .build());
+    }
+
     /** Returns the entry in effect for the stored {@code value}. */
     static KeyEntry resolveValue(IndexView view, String database, ByteString value) {
         return resolveEntry(view, database, ENTRIES.parseValue(value));
@@ -80,9 +92,10 @@ public final class KeyEntries {
         }
         KeyEntry entry = stored;
         if (stored.hasImported()) {
-            entry = isImportComplete(view, database, stored)
-                    ? stored.getImported()
-                    : stored.toBuilder().clearImported().clearImportId().build();
+            KeyEntry completion = ENTRIES.get(view, encodeCompletionKey(database, stored.getImportId()));
+            entry = completion == null
+                    ? stored.toBuilder().clearImported().clearImportId().build()
+                    : applyCompletion(stored.getImported(), completion);
         }
         // R8: a job that a restored backup lacks can run again, but not by a run from before the restore.
         OptionalLong lossPosition = entry.hasReceipt()
@@ -95,6 +108,19 @@ public final class KeyEntries {
                         .setFencePosition(lossPosition.getAsLong())
                         .setFenceTimeUs(DatabaseLineage.getCreationTimeMicros(view, database))
                         .build();
+    }
+
+    /** A published job keeps its id and its result, and has the version and the block ids of the publication. */
+    private static KeyEntry applyCompletion(KeyEntry imported, KeyEntry completion) {
+        if (!completion.hasPublicationReceipt()) {
+            return imported;
+        }
+        ReceiptRecord.Builder receipt = completion.getPublicationReceipt().toBuilder()
+                .setRequestId(imported.getReceipt().getRequestId());
+        if (imported.getReceipt().hasJob()) {
+            receipt.setJob(imported.getReceipt().getJob());
+        }
+        return imported.toBuilder().setReceipt(receipt).build();
     }
 
     private static boolean isImportComplete(IndexView view, String database, KeyEntry stored) {

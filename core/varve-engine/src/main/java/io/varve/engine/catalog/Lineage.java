@@ -61,6 +61,8 @@ final class Lineage {
 
     private final NavigableMap<Long, RestoreEntry> restores = new TreeMap<>();
 
+    private @Nullable Inheritance inheritance;
+
     Lineage(IndexView view, String name, DatabaseEntry database, long version) {
         this(view, name, database, version, null);
     }
@@ -137,6 +139,15 @@ final class Lineage {
 
     DatabaseEntry getDatabase() {
         return database;
+    }
+
+    /** Returns what a branch inherits, or null for any other database. */
+    @Nullable
+    Inheritance getInheritance() {
+        if (inheritance == null) {
+            inheritance = Inheritance.load(view, name, database);
+        }
+        return inheritance;
     }
 
     long getVersion() {

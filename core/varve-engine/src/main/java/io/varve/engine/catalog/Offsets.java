@@ -72,7 +72,7 @@ public final class Offsets {
                 list.getLimit());
         OffsetPage.Builder page = OffsetPage.newBuilder().setVersion(version);
         Lineage lineage = Lineage.load(query.getView(), name, version);
-        VersionedEntries.scanEntries(scan, VALUES, databaseKey, offsetKey -> lineage, (offset, entry) -> {
+        VersionedEntries.scanEntries(scan, VALUES, databaseKey, lineage, (offset, entry) -> {
             if (entry.getValue() != 0) {
                 OffsetDescriptor.Builder descriptor = OffsetDescriptor.newBuilder()
                         .setName(offset)
@@ -107,7 +107,7 @@ public final class Offsets {
         OffsetEntry entry = HEADS.get(view, key);
         // A restore, or a new database of the same name, outdates every head. Expiry deletes an outdated head.
         if (entry == null
-                ? database.getRestoreVersion() != 0
+                ? database.getRestoreVersion() != 0 || database.hasFork()
                 : entry.getVersion() < Math.max(database.getRestoreVersion(), database.getFirstVersion())) {
             entry = VersionedEntries.findEntry(
                     view, VALUES, key, new Lineage(view, name, database, database.getVersion()));

@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Scans a key range for one page of a listing, within the work of one turn. */
 public final class PageScan {
@@ -48,6 +51,29 @@ public final class PageScan {
             }
         }
         return false;
+    }
+
+    /** In place of {@link #next}: returns the next name under which a branch or its {@code inheritance} has an entry, or null. */
+    @Nullable
+    String nextName(byte[] branchKey, Inheritance inheritance) {
+        if (!budget.tryContinue()) {
+            return null;
+        }
+        recordSeek();
+        Cursor own = getView().scan(family, minKey, toExclusive);
+        Cursor inherited = getView().scan(family, inheritance.mapKey(minKey), inheritance.mapKey(toExclusive));
+        byte[] ownKey = own.next() ? own.getKey() : null;
+        byte[] inheritedKey = inherited.next()
+                ? Keys.append(branchKey, Keys.decodeName(inherited.getKey(), Keys.encode(inheritance.name()).length))
+                : null;
+        byte[] key = ownKey == null || (inheritedKey != null && Arrays.compareUnsigned(inheritedKey, ownKey) < 0)
+                ? inheritedKey
+                : ownKey;
+        return key == null ? null : Keys.decodeName(key, branchKey.length);
+    }
+
+    IndexView getView() {
+        return query.getView();
     }
 
     byte[] getKey() {

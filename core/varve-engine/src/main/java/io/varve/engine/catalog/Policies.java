@@ -9,6 +9,7 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.ListPolicies;
 import io.varve.protocol.v1.PolicyDescriptor;
 import io.varve.protocol.v1.PolicyPage;
@@ -100,8 +101,9 @@ public final class Policies {
         return view.get(Family.POLICIES, SUMMARY_KEY) != null;
     }
 
-    /** Returns each setting from the policy of {@code name}, or else from the longest prefix that has it. */
-    static PolicyEntry resolvePolicy(IndexView view, String name) {
+    /** Returns each setting from the policy of the database, or else from the longest prefix that has it. A branch has its parent's. */
+    static PolicyEntry resolvePolicy(IndexView view, String databaseOrBranch) {
+        String name = BranchNames.getDatabase(databaseOrBranch);
         PolicySummary summary = SUMMARY.get(view, SUMMARY_KEY);
         PolicyEntry policy = PolicyEntry.getDefaultInstance();
         if (summary == null) {

@@ -44,15 +44,23 @@ public final class PreparedCommits {
         DatabaseEntry.Builder updated = database.toBuilder();
         // Without its fingerprint, the commit cannot continue from a partly undone state.
         PreparedCommit.Builder prepared = updated.getPreparedCommitBuilder().clearFingerprint();
+        boolean isDone = true;
         for (PreparedTable.Builder table : prepared.getTablesBuilderList()) {
             byte[] tableKey = Tables.encodeTableKey(name, table.getTable());
             undoAdditions(decision, tableKey, table);
             // The release of a dropped database scans each family once, and would miss an entry that moved back.
             if (table.getRemovedBlockCount() > 0 && !database.getDropped()) {
-                undoRemovals(decision, tableKey, table, database.getVersion());
+                // The inherited blocks have the lower ids.
+                isDone = isDone
+                        && (!database.hasFork()
+                                || InheritedBlocks.undoRemovals(decision, tableKey, table, database.getVersion()));
+                if (isDone) {
+                    undoRemovals(decision, tableKey, table, database.getVersion());
+                }
             }
         }
-        Databases.putDatabase(decision, name, decision.isStepFull() ? updated : updated.clearPreparedCommit());
+        Databases.putDatabase(
+                decision, name, decision.isStepFull() || !isDone ? updated : updated.clearPreparedCommit());
         throw new IncompleteCommitException();
     }
 

@@ -4,6 +4,7 @@ import io.varve.engine.format.PolicyEntry;
 import io.varve.engine.format.PreparedCommit;
 import io.varve.engine.format.PreparedCommitOrBuilder;
 import io.varve.engine.format.UsageEntry;
+import io.varve.engine.index.IndexView;
 import io.varve.engine.state.FailureException;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.LocatedBlock;
@@ -13,14 +14,23 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** Checks one commit against the quotas of its database. A re-send is replayed before it gets here (R10). */
-record Quotas(PolicyEntry policy, Request request) {
+/**
+ * Checks one commit against the quotas of its database. A re-send is replayed before it gets here (R10).
+ *
+ * @param relatedBytes what the parent or the branches of the database store, with which it shares the quotas
+ */
+record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
     private static final long MICROS_PER_SECOND = 1_000_000;
 
     private static final long REWRITE_OVERHEAD_BYTES = 1024;
 
     /** Rewrites may enlarge the latest version by the quota plus this, so that a small quota does not refuse deletes. */
     private static final long REWRITE_ALLOWANCE_BYTES = 16 << 20;
+
+    static Quotas load(IndexView view, PolicyEntry policy, Request request) {
+        return new Quotas(
+                policy, request, policy.hasMaxBytes() ? Branches.countRelatedBytes(view, request.getDatabase()) : 0);
+    }
 
     static void countRemoval(PreparedCommit.Builder sizes, LocatedBlock block) {
         sizes.setRemovedBytes(sizes.getRemovedBytes() + block.getBlock().getUncompressedSize())
@@ -29,15 +39,15 @@ record Quotas(PolicyEntry policy, Request request) {
     }
 
     /**
-     * Fails with {@code BYTE_QUOTA_EXCEEDED} unless the commit is within the quota, or is a rewrite within its allowances.
+     * Fails with {@code BYTE_QUOTA_EXCEEDED} unless the commit is within the quota, is a rewrite within its allowances, or publishes blocks that are stored already.
      *
      * @param hasHistory whether the database can store blocks that are not in its latest version
      */
     void chargeBytes(UsageEntry.Builder usage, PreparedCommitOrBuilder sizes, BooleanSupplier hasHistory) {
         long addedBytes = sizes.getAddedBytes();
-        if (!policy.hasMaxBytes() || usage.getStoredBytes() + addedBytes <= policy.getMaxBytes()) {
+        if (!policy.hasMaxBytes() || usage.getStoredBytes() + relatedBytes + addedBytes <= policy.getMaxBytes()) {
             usage.clearRewriteGrowthBytes();
-        } else if (addedBytes > 0) {
+        } else if (addedBytes > 0 && !sizes.hasPublication()) {
             chargeGrowth(usage, sizes);
             checkReplacedBytes(usage, addedBytes, hasHistory);
         }
@@ -75,9 +85,9 @@ record Quotas(PolicyEntry policy, Request request) {
     private FailureException newByteQuotaException(UsageEntry.Builder usage, long addedBytes, String advice) {
         return new FailureException(
                 FailureCode.BYTE_QUOTA_EXCEEDED,
-                "Database '" + request.getDatabase() + "' stores " + usage.getStoredBytes()
-                        + " bytes, and the commit adds " + addedBytes + "; its quota max_bytes is "
-                        + policy.getMaxBytes() + ". " + advice);
+                "Database '" + request.getDatabase() + "' stores " + (usage.getStoredBytes() + relatedBytes) + " bytes"
+                        + (relatedBytes > 0 ? " across all branches" : "") + ", and the commit adds " + addedBytes
+                        + "; its quota max_bytes is " + policy.getMaxBytes() + ". " + advice);
     }
 
     /** Takes a token from a bucket that holds one second of commits, or fails with {@code RATE_QUOTA_EXCEEDED}. */

@@ -17,14 +17,14 @@ public final class ReadOnly {
     /** Returns whether {@code request} adds something that a backup holds, or begins to. */
     static boolean isWrite(Request request) {
         return switch (request.getOperationCase()) {
-            case COMMIT, BEGIN_TRANSACTION, RESTORE, CREATE_TAG -> true;
+            case COMMIT, BEGIN_TRANSACTION, RESTORE, CREATE_TAG, CREATE_BRANCH, PUBLISH_BRANCH -> true;
             default -> false;
         };
     }
 
-    /** Refuses a write other than a commit. {@link Committer} checks a commit, after the replay of its transaction. */
+    /** Refuses a write other than a commit. {@link Committer} checks a commit, after the replay of its transaction or publication. */
     public static void checkRequest(IndexView view, Request request) {
-        if (isWrite(request) && !request.hasCommit()) {
+        if (isWrite(request) && !request.hasCommit() && !request.hasPublishBranch()) {
             checkWritable(request.getDatabase(), Policies.resolvePolicy(view, request.getDatabase()));
         }
     }

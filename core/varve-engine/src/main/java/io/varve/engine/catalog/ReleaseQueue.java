@@ -97,8 +97,10 @@ public final class ReleaseQueue {
         }
         GarbageScan scan = new GarbageScan(view, name, database);
         GarbageScan.Page page = scan.readPage(DatabaseFamily.RELEASED, entry.getContinuation(), maxEntryCount);
-        List<BlockObject> unregistered =
-                Relocations.releaseBlocks(decision, scan.getLocations(page.entries()), findDeferral(view, name, entry));
+        List<BlockObject> unregistered = Relocations.releaseBlocks(
+                decision,
+                SharedBlocks.selectUnshared(decision, scan.getLocations(page.entries())),
+                findDeferral(view, name, entry));
         ErasureQueue.awaitDeletion(decision, unregistered);
         deletedBytes.put(Family.DEFERRED_REPACKS, DeferredRepacks.countKeyBytes(unregistered));
         Usage.releaseBlocks(decision, name, page.entries());

@@ -58,7 +58,7 @@ record Renumbering(long versionOffset, long blockIdOffset) {
             case TAGS -> TagRecord.getDefaultInstance();
             case OFFSETS, OFFSET_HEADS -> OffsetEntry.getDefaultInstance();
             case DELETION_VECTORS -> DeletionVectorRecord.getDefaultInstance();
-            case TAGGED_VERSIONS, TABLE_METADATA, INSERTIONS, HOLDS -> null;
+            case TAGGED_VERSIONS, TABLE_METADATA, INSERTIONS, HOLDS, INHERITED_REMOVALS -> null;
         };
     }
 
@@ -77,7 +77,7 @@ record Renumbering(long versionOffset, long blockIdOffset) {
                     TABLE_METADATA,
                     OFFSETS,
                     INSERTIONS -> addAt(suffix, lastOffset, -versionOffset);
-            case DELETION_VECTORS ->
+            case DELETION_VECTORS, INHERITED_REMOVALS ->
                 addAt(addAt(suffix, lastOffset, -versionOffset), lastOffset - Long.BYTES, blockIdOffset);
         };
     }

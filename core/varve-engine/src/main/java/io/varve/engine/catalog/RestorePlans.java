@@ -36,6 +36,7 @@ public final class RestorePlans {
         if (stored == null || stored.hasPendingImport() || (stored.getDropped() && isStagingCopy(stored, firstPage))) {
             return plan.build();
         }
+        Branches.checkNoBranches(view, name, stored);
         if (!stored.getDropped() && firstPage.getIsOwnBackup()) {
             throw newRefusal(
                     "The backup was made of database '%s' in this cluster; send the update to the cluster that has its copy"

@@ -4,13 +4,13 @@ import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.FailureException;
 import io.varve.protocol.v1.FailureCode;
-import java.util.Collections;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The readable versions of a database: those from its expiry horizon on, and the tagged ones. Tags and restores accept
+ * The readable versions of a database: those from its expiry horizon on, the tagged ones and the fork versions of its branches. Tags and restores accept
  * only a retained version, so an expired one never returns (R14). Valid as long as its view.
  */
 final class Retention {
@@ -33,7 +33,9 @@ final class Retention {
     boolean isRetained(long version) {
         return !database.getDropped()
                 && isCommitted(version)
-                && (version >= getHorizon(database) || Tags.isTagged(view, name, version));
+                && (version >= getHorizon(database)
+                        || database.getForkVersionsList().contains(version)
+                        || Tags.isTagged(view, name, version));
     }
 
     void checkRetained(long version) {
@@ -52,8 +54,11 @@ final class Retention {
     NavigableSet<Long> getVersionsBelowHorizon() {
         if (taggedVersions == null) {
             taggedVersions = database.getTagCount() == 0
-                    ? Collections.emptyNavigableSet()
+                    ? new TreeSet<>()
                     : Tags.findTaggedVersions(view, name, database.getFirstVersion(), getHorizon(database));
+            database.getForkVersionsList().stream()
+                    .filter(version -> version < getHorizon(database))
+                    .forEach(taggedVersions::add);
         }
         return taggedVersions;
     }

@@ -115,7 +115,7 @@ final class RowMarker {
     }
 
     private void addRows(TableChange change, RowMarks marks, byte[] blockKey, DeletionVectorRecord previous) {
-        DeletionVector earlier = DeletionVectors.readVector(view, blockKey, previous);
+        DeletionVector earlier = DeletionVectors.readVector(view, blockKey, previous, lineage);
         DeletionVector added = DeletionVector.newBuilder()
                 .setVersion(lineage.getVersion() + 1)
                 .addAllRows(marks.getRowsList())

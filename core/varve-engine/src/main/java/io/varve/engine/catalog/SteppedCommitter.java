@@ -25,11 +25,13 @@ import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TableChange;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -84,6 +86,20 @@ public final class SteppedCommitter {
      */
     public static Response decideCommit(Decision decision, Request request, long journalRevision, Journal journal) {
         return new SteppedCommitter(decision, request, journalRevision).runStep(journal);
+    }
+
+    /**
+     * Like {@link #decideCommit}, for the commit that publishes a branch.
+     *
+     * @param stager writes one step's worth of the staged blocks, and returns whether none is left
+     */
+    static Response decidePublication(
+            Decision decision, Request request, long revision, Predicate<PreparedCommit.Builder> stager) {
+        SteppedCommitter committer = new SteppedCommitter(decision, request, revision);
+        if (!stager.test(committer.prepared)) {
+            committer.endStep();
+        }
+        return committer.runStep((writerId, index) -> Collections.emptyIterator());
     }
 
     /** Returns whether a commit without a transaction has more than a few removed and uploaded blocks. */

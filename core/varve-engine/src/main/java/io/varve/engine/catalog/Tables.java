@@ -45,12 +45,14 @@ public final class Tables {
                 Keys.getPrefixEnd(databaseKey),
                 list.getLimit());
         TablePage.Builder page = TablePage.newBuilder();
-        VersionedEntries.scanEntries(scan, DEFINITIONS, databaseKey, lineage::forTable, (table, definition) -> {
+        VersionedEntries.scanEntries(scan, DEFINITIONS, databaseKey, lineage, (table, definition) -> {
             if (!definition.getDropped()) {
                 if (definition.getMetadataVersion() != 0) {
                     scan.recordSeek();
                 }
-                scan.addEntry(describeTable(view, table, Keys.append(databaseKey, table), definition), page::addTables);
+                scan.addEntry(
+                        describeTable(view, table, Keys.append(databaseKey, table), definition, lineage),
+                        page::addTables);
             }
         });
         return Response.newBuilder()
@@ -72,10 +74,11 @@ public final class Tables {
     /** Returns the latest state of a table, or null if the table does not exist in the latest version. */
     static @Nullable TableHead findHead(IndexView view, String name, DatabaseEntry database, byte[] tableKey) {
         TableHead stored = HEADS.get(view, tableKey);
-        if (stored == null || stored.getChangedVersion() < database.getFirstVersion()) {
+        boolean isUnchanged = stored == null || stored.getChangedVersion() < database.getFirstVersion();
+        if (isUnchanged && !database.hasFork()) {
             return null;
         }
-        if (stored.getChangedVersion() > database.getRestoreVersion()) {
+        if (stored != null && !isUnchanged && stored.getChangedVersion() > database.getRestoreVersion()) {
             return stored.getDropped() ? null : stored;
         }
         TableDefinition definition =
@@ -83,7 +86,7 @@ public final class Tables {
         return definition == null
                 ? null
                 : newHead(definition)
-                        .setChangedVersion(database.getRestoreVersion())
+                        .setChangedVersion(Math.max(database.getRestoreVersion(), database.getFirstVersion()))
                         .build();
     }
 
@@ -135,21 +138,22 @@ public final class Tables {
         DEFINITIONS.put(batch, key, definition.build());
     }
 
-    private static ByteString readMetadata(IndexView view, byte[] tableKey, TableDefinition definition) {
+    static ByteString readMetadata(IndexView view, byte[] tableKey, TableDefinition definition, Lineage lineage) {
         if (definition.getMetadataVersion() == 0) {
             return definition.getMetadata();
         }
-        byte[] key = VersionedEntries.encodeKey(tableKey, definition.getMetadataVersion());
+        byte[] key = Inheritance.encodeKey(lineage, tableKey, definition.getMetadataVersion());
         ByteString large = view.get(Family.TABLE_METADATA, key);
         return large != null
                 ? large
                 : requireNonNull(DEFINITIONS.get(view, key)).getMetadata();
     }
 
-    static TableDescriptor describeTable(IndexView view, String table, byte[] tableKey, TableDefinition definition) {
+    static TableDescriptor describeTable(
+            IndexView view, String table, byte[] tableKey, TableDefinition definition, Lineage lineage) {
         return TableDescriptor.newBuilder()
                 .setName(table)
-                .setMetadata(readMetadata(view, tableKey, definition))
+                .setMetadata(readMetadata(view, tableKey, definition, lineage))
                 .build();
     }
 

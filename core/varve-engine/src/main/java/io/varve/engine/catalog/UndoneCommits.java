@@ -1,5 +1,7 @@
 package io.varve.engine.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.DatabaseEntry;
@@ -7,6 +9,7 @@ import io.varve.engine.format.TableDefinition;
 import io.varve.engine.format.TableHead;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
@@ -31,9 +34,14 @@ public final class UndoneCommits {
      * {@code request} is a re-send or a lookup of the mutation.
      *
      * @param recordedTables what {@link #findChangedTables} returned for the mutation, if that was recorded
+     * @param isInherited whether the request addresses a branch, and its parent has committed the mutation
      */
     public static boolean isUndone(
-            IndexView view, Request request, CommitReceipt receipt, @Nullable ChangedTables recordedTables) {
+            IndexView view,
+            Request request,
+            CommitReceipt receipt,
+            @Nullable ChangedTables recordedTables,
+            boolean isInherited) {
         String name = request.getDatabase();
         ChangedTables tables =
                 recordedTables != null && recordedTables.getHasAddedBlocksCount() == recordedTables.getNamesCount()
@@ -42,12 +50,15 @@ public final class UndoneCommits {
         if (tables == null) {
             return false;
         }
-        if (Databases.isDroppedSince(view, name, receipt.getVersion())) {
+        if (Databases.isDroppedSince(view, isInherited ? BranchNames.getDatabase(name) : name, receipt.getVersion())) {
             return true;
         }
         DatabaseEntry database = Databases.getDatabase(view, name);
-        if (Lineage.getLastRestoreVersion(database) > receipt.getVersion()
-                && isHiddenByRestore(view, name, database, tables, receipt.getVersion())) {
+        Lineage latest = new Lineage(view, name, database, database.getVersion());
+        Lineage lineage = isInherited ? requireNonNull(latest.getInheritance()).databaseLineage() : latest;
+        if (Lineage.getLastRestoreVersion(lineage.getDatabase()) > receipt.getVersion()
+                && isHiddenByRestore(
+                        isInherited ? BranchNames.getDatabase(name) : name, lineage, tables, receipt.getVersion())) {
             return true;
         }
         List<byte[]> tableKeys = tables.getNamesList().stream()
@@ -67,9 +78,7 @@ public final class UndoneCommits {
     }
 
     /** A restore of a table can also bring back what a restore of the database has hidden. */
-    private static boolean isHiddenByRestore(
-            IndexView view, String name, DatabaseEntry database, ChangedTables tables, long version) {
-        Lineage lineage = new Lineage(view, name, database, database.getVersion());
+    private static boolean isHiddenByRestore(String name, Lineage lineage, ChangedTables tables, long version) {
         if (tables.getNamesCount() + tables.getReplacedNamesCount() == 0) {
             return !lineage.containsVersion(version);
         }
@@ -117,7 +126,10 @@ public final class UndoneCommits {
 
     /** Returns the tables that {@code request} changed, or empty if it made no version with {@code receipt}. */
     public static Optional<ChangedTables> findChangedTables(Request request, CommitReceipt receipt) {
-        if (!(request.hasRestore() || request.hasCreateDatabase() || (request.hasCommit() && isCommit(receipt)))) {
+        if (!(request.hasRestore()
+                || request.hasCreateDatabase()
+                || request.hasCreateBranch()
+                || (request.hasCommit() && isCommit(receipt)))) {
             return Optional.empty();
         }
         ChangedTables.Builder tables = ChangedTables.newBuilder()

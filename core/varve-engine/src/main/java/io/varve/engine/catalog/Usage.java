@@ -12,6 +12,7 @@ import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.UsageDescriptor;
 import java.util.Arrays;
@@ -116,13 +117,26 @@ public final class Usage {
         UsageDescriptor.Builder descriptor = UsageDescriptor.newBuilder()
                 .setMarkHorizon(Policies.findMarkHorizon(policy, database))
                 .setCommitCount(database.getVersion() - database.getFirstVersion() - usage.getInheritedCommitCount())
+                .setFirstUnsharedBlockId(Branches.findFirstUnsharedId(view, name, database))
                 .setReadCount(usage.getReadCount())
                 .setNextBlockId(PreparedCommits.getFirstUncommittedId(database))
                 .setPolicy(Policies.toMessage(policy));
         if (isComplete(usage)) {
-            descriptor.setStoredBytes(usage.getStoredBytes());
+            descriptor.setStoredBytes(usage.getStoredBytes()
+                    + (database.getForkVersionsCount() == 0 ? 0 : Branches.countRelatedBytes(view, name)));
         }
         return descriptor.build();
+    }
+
+    /** Charges a commit of the branch {@code name} to the rate quota of its parent. */
+    static void chargeParent(Decision decision, String name, Quotas quotas) {
+        if (quotas.policy().hasMaxCommitRate()) {
+            String parentName = BranchNames.getDatabase(name);
+            DatabaseEntry parent = Databases.getDatabase(decision.getView(), parentName);
+            UsageEntry.Builder usage = getUsage(parent).toBuilder();
+            quotas.chargeCommit(usage, decision.getLeaseTimeMillis());
+            putUsage(decision, parentName, parent, usage);
+        }
     }
 
     /** Returns whether a version before the latest is retained, or waits for its release. */

@@ -6,9 +6,11 @@ import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.catalog.Blocks;
+import io.varve.engine.catalog.Branches;
 import io.varve.engine.catalog.DeletionVectors;
 import io.varve.engine.catalog.LatestTables;
 import io.varve.engine.catalog.PreparedCommits;
+import io.varve.engine.catalog.SharedBlocks;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.log.ShardLayout;
@@ -107,6 +109,8 @@ final class ReferenceCheck {
             case OBJECTS -> checkEntries(family, this::checkObject);
             case TABLE_HEADS -> checkEntries(family, this::checkTable);
             case SEALS -> checkEntries(family, this::checkSeal);
+            case SHARED_BLOCKS -> checkEntries(family, this::countSharedBlock);
+            case BRANCHES -> checkEntries(family, this::checkBranch);
             case DELETION_VECTORS -> checkEntries(family, this::checkDeletionVector);
             default ->
                 scanner.scanFamily(
@@ -323,6 +327,19 @@ final class ReferenceCheck {
         return scanner.readSnapshot(view -> DeletionVectors.findDefect(view, key, entry.value()))
                 .thenAccept(defect -> defect.ifPresent(
                         detail -> report.addFinding(FsckReport.Kind.INVALID, LatestTables.describeTable(key), detail)));
+    }
+
+    private CompletableFuture<Void> countSharedBlock(ShardScanner.Entry entry) {
+        return scanner.readSnapshot(
+                        view -> SharedBlocks.isShared(view, entry.key().toByteArray()))
+                .thenAccept(isShared -> unreferencedBlockCount += isShared ? 1 : 0);
+    }
+
+    private CompletableFuture<Void> checkBranch(ShardScanner.Entry entry) {
+        String name = Keys.decodeName(entry.key().toByteArray(), 0);
+        return scanner.readSnapshot(view -> Branches.findDefect(view, name))
+                .thenAccept(
+                        defect -> defect.ifPresent(detail -> report.addFinding(FsckReport.Kind.INVALID, name, detail)));
     }
 
     private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {

@@ -57,6 +57,12 @@ public enum Family {
     BLOCKED_ERASURES(54, Access.RANGE),
     /** The named lower limits of the expiry horizon. */
     HOLDS(55, Access.RANGE),
+    /** The branches of each database. */
+    BRANCHES(70, Access.RANGE),
+    /** The versions of a branch that removed blocks of its parent. */
+    INHERITED_REMOVALS(71, Access.RANGE),
+    /** The published blocks that both a branch and its parent hold, by original location. */
+    SHARED_BLOCKS(72, Access.RANGE),
     /** The policies of this shard's databases, and a copy of the policy of each name prefix. */
     POLICIES(60, Access.RESIDENT),
     /** The key prefixes to sweep, by due time. */

@@ -5,6 +5,7 @@ import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Request;
@@ -16,8 +17,15 @@ public final class CommittedTables {
 
     /** See {@link UndoneCommits#isUndone}. {@code tables} are those of the entry that holds {@code receipt}, if it has them. */
     public static boolean isUndone(IndexView view, Request request, CommitReceipt receipt, ChangedTables tables) {
+        boolean isInherited = BranchNames.isBranch(request.getDatabase())
+                && IdempotencyKeys.getEntry(view, request.getDatabase(), request.getIdempotencyKey())
+                        .getIsInherited();
         return UndoneCommits.isUndone(
-                view, request, receipt, tables.getNamesCount() > 0 ? tables : findTables(view, request, receipt));
+                view,
+                request,
+                receipt,
+                tables.getNamesCount() > 0 ? tables : findTables(view, request, receipt),
+                isInherited);
     }
 
     private static @Nullable ChangedTables findTables(IndexView view, Request request, CommitReceipt receipt) {

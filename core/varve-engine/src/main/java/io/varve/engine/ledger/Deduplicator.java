@@ -1,6 +1,5 @@
 package io.varve.engine.ledger;
 
-import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.KeyEntry;
@@ -115,7 +114,7 @@ public final class Deduplicator {
 
     private static Response replayKey(IndexView view, Request request, KeyEntry entry) {
         CommitReceipt receipt = ResultRecords.toMessage(entry.getReceipt());
-        boolean isDropped = Databases.isDroppedSince(view, request.getDatabase(), receipt.getVersion());
+        boolean isDropped = IdempotencyKeys.isDropped(view, request.getDatabase(), entry);
         if (!isDropped
                 && (RequestDigests.matchesContent(entry.getContentDigest(), request)
                         || RequestDigests.matchesInputs(entry.getReceipt(), request))) {

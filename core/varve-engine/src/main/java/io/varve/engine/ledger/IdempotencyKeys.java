@@ -1,13 +1,17 @@
 package io.varve.engine.ledger;
 
+import io.varve.engine.catalog.Branches;
 import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.catalog.DatabaseLineage;
+import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.KeyEntries;
 import io.varve.engine.catalog.UndoneCommits;
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.ResultRecords;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Request;
@@ -21,6 +25,30 @@ final class IdempotencyKeys {
         if (key.isEmpty()) {
             return KeyEntry.getDefaultInstance();
         }
+        KeyEntry entry = getOwnEntry(view, database, key);
+        DatabaseEntry branch = BranchNames.isBranch(database) ? Branches.findLiveBranch(view, database) : null;
+        if (branch == null || (entry.hasReceipt() && entry.getReceipt().getVersion() >= branch.getFirstVersion())) {
+            return entry;
+        }
+        // R95: the branch has the effect of the jobs up to its fork version, even if a dropped predecessor ran them
+        // too.
+        KeyEntry inherited = getOwnEntry(view, BranchNames.getDatabase(database), key);
+        return inherited.hasReceipt()
+                        && inherited.getReceipt().getVersion()
+                                <= branch.getFork().getVersion()
+                ? inherited.toBuilder().setIsInherited(true).build()
+                : entry;
+    }
+
+    /** Returns whether the database that committed {@code entry} was dropped. */
+    static boolean isDropped(IndexView view, String database, KeyEntry entry) {
+        return Databases.isDroppedSince(
+                view,
+                entry.getIsInherited() ? BranchNames.getDatabase(database) : database,
+                entry.getReceipt().getVersion());
+    }
+
+    private static KeyEntry getOwnEntry(IndexView view, String database, String key) {
         KeyEntry entry = KeyEntries.getEntry(view, database, key);
         if (entry.hasReceipt() || !DatabaseLineage.hasPredecessor(view, database)) {
             return entry;

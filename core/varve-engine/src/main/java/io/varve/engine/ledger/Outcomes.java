@@ -121,7 +121,7 @@ public final class Outcomes {
                     .setUndone(CommittedTables.isUndone(
                             view, request, receipt, getChangedTables(view, database, records)));
             report.setDatabaseDropped(
-                    records.keyEntry().hasReceipt() && Databases.isDroppedSince(view, database, receipt.getVersion()));
+                    records.keyEntry().hasReceipt() && IdempotencyKeys.isDropped(view, database, records.keyEntry()));
         } else if (!report.hasResponse() && !Databases.hasEverExisted(view, database)) {
             // Under a misspelled name, any state would suggest that the job never ran.
             Response failure = Failures.newResponse(

@@ -2,6 +2,7 @@ package io.varve.engine.reclaim;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.engine.catalog.BranchPass;
 import io.varve.engine.catalog.RetentionPass;
 import io.varve.engine.catalog.Usage;
 import io.varve.engine.state.Decision;
@@ -27,18 +28,30 @@ public final class DatabaseTasks {
         this.context = context;
     }
 
-    /** Runs one {@link RetentionPass}. Calls must not overlap. */
+    private record PassStart(long nowMillis, boolean hasBranches) {}
+
+    /** Runs one {@link RetentionPass} and one {@link BranchPass}. Calls must not overlap. */
     public CompletableFuture<Void> expireByPolicies() {
-        return context.stateMachine().decide(RetentionPass::preparePass).thenCompose(nowMillis -> {
-            RetentionPass pass = new RetentionPass(
-                    context.log().shard(),
-                    previousPassMillis.orElse(nowMillis - FIRST_PASS_MILLIS),
-                    nowMillis,
-                    previousPassMillis.isEmpty());
-            return visitDatabases((decision, minName) -> pass.runStep(
-                            decision, minName, name -> Transactions.findMinBaseVersion(decision.getView(), name)))
-                    .thenRun(() -> previousPassMillis = OptionalLong.of(nowMillis));
-        });
+        return context.stateMachine()
+                .decide(decision ->
+                        new PassStart(RetentionPass.preparePass(decision), BranchPass.isNeeded(decision.getView())))
+                .thenCompose(start -> start.hasBranches()
+                        ? visitDatabases((decision, minName) ->
+                                        BranchPass.runStep(decision, minName, Transactions::abortAllTransactions))
+                                .thenApply(ignored -> start.nowMillis())
+                        : CompletableFuture.completedFuture(start.nowMillis()))
+                .thenCompose(nowMillis -> {
+                    RetentionPass pass = new RetentionPass(
+                            context.log().shard(),
+                            previousPassMillis.orElse(nowMillis - FIRST_PASS_MILLIS),
+                            nowMillis,
+                            previousPassMillis.isEmpty());
+                    return visitDatabases((decision, minName) -> pass.runStep(
+                                    decision,
+                                    minName,
+                                    name -> Transactions.findMinBaseVersion(decision.getView(), name)))
+                            .thenRun(() -> previousPassMillis = OptionalLong.of(nowMillis));
+                });
     }
 
     /** Completes the usage of the databases from store format 1, unless an earlier call is running or has succeeded. */

@@ -45,7 +45,9 @@ final class CommitStepper {
     @Nullable
     CompletableFuture<?> findBlocker(LeaderWork work) {
         ActiveCommit active = commitsByDatabase.isEmpty() ? null : commitsByDatabase.get(work.request.getDatabase());
-        if (active == null || active.work.equals(work) || !(work.request.hasCommit() || work.request.hasRestore())) {
+        if (active == null
+                || active.work.equals(work)
+                || !(work.request.hasCommit() || work.request.hasRestore() || work.request.hasPublishBranch())) {
             return null;
         }
         active.hasWaiter = true;

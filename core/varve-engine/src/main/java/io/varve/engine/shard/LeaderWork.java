@@ -1,5 +1,6 @@
 package io.varve.engine.shard;
 
+import io.varve.engine.catalog.Publisher;
 import io.varve.engine.catalog.RemovalPreloader;
 import io.varve.engine.flow.AdmissionQueue;
 import io.varve.engine.index.IndexView;
@@ -24,6 +25,7 @@ final class LeaderWork extends RequestWork {
     IndexView previousStepView;
 
     final @Nullable RemovalPreloader preloader;
+    final @Nullable Publisher publisher;
 
     boolean isDecided;
 
@@ -40,6 +42,7 @@ final class LeaderWork extends RequestWork {
 
         isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         preloader = RemovalPreloader.createIfNeeded(request);
+        publisher = request.hasPublishBranch() ? new Publisher(request) : null;
     }
 
     @Override

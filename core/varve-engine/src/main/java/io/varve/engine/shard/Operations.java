@@ -1,6 +1,7 @@
 package io.varve.engine.shard;
 
 import io.varve.engine.catalog.Blocks;
+import io.varve.engine.catalog.Branches;
 import io.varve.engine.catalog.Committer;
 import io.varve.engine.catalog.CopyState;
 import io.varve.engine.catalog.DatabaseImport;
@@ -11,6 +12,7 @@ import io.varve.engine.catalog.History;
 import io.varve.engine.catalog.Holds;
 import io.varve.engine.catalog.Offsets;
 import io.varve.engine.catalog.Policies;
+import io.varve.engine.catalog.Publisher;
 import io.varve.engine.catalog.ReadOnly;
 import io.varve.engine.catalog.RestorePlans;
 import io.varve.engine.catalog.Restorer;
@@ -39,6 +41,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.UpdateStep;
 import io.varve.storage.StorageException;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +52,8 @@ final class Operations {
 
     private Operations() {}
 
-    static Response decideMutation(Decision decision, Request request) {
+    /** {@code publisher} has the plan of a {@code publish_branch} request, and is null for any other. */
+    static Response decideMutation(Decision decision, Request request, @Nullable Publisher publisher) {
         CopyState copy = CopyState.readState(decision.getView(), request.getDatabase());
         copy.checkAdmission(request);
         if (request.hasResolve()) {
@@ -59,7 +63,9 @@ final class Operations {
                 decision, request, StoredTransactionOutcomes.INSTANCE, (sameDecision, sameRequest) -> {
                     copy.checkExecution(request);
                     ReadOnly.checkRequest(decision.getView(), request);
-                    return executeMutation(decision, request);
+                    return publisher == null
+                            ? executeMutation(decision, request)
+                            : publisher.decidePublication(decision, request);
                 });
         // R10: a later fence may exempt the transaction's owner, and must not revive a commit that was superseded.
         boolean isFinalFailure = response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED
@@ -97,6 +103,7 @@ final class Operations {
                 yield DatabaseImport.restorePage(decision, request, new ImportLedger(decision, request.getDatabase()));
             }
             case CREATE_DATABASE -> Databases.createDatabase(decision, request);
+            case CREATE_BRANCH -> Branches.createBranch(decision, request);
             case DROP_DATABASE -> {
                 Transactions.abortAllTransactions(decision, request.getDatabase());
                 yield Databases.dropDatabase(
@@ -115,6 +122,7 @@ final class Operations {
             case WATCH -> History.listChanges(query, request);
             case LIST_TAGS -> Tags.listTags(query, request);
             case LIST_HOLDS -> Holds.listHolds(query, request);
+            case LIST_BRANCHES -> Branches.listBranches(query, request);
             case LIST_OFFSETS -> Offsets.listOffsets(query, request);
             case GET_ERASURE -> ErasureQueue.getErasure(query, request);
             case ESTIMATE_RELEASE ->

@@ -2,6 +2,7 @@ package io.varve.engine.shard;
 
 import io.varve.engine.catalog.Usage;
 import io.varve.engine.state.Decision;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.ReadBlock;
@@ -30,7 +31,7 @@ final class ReadCounter {
 
     void recordResponse(Request request, Response response) {
         if (response.hasLocatedBlock() && includesStart(request.getReadBlock())) {
-            unsavedCounts.merge(request.getDatabase(), 1L, Long::sum);
+            unsavedCounts.merge(BranchNames.getDatabase(request.getDatabase()), 1L, Long::sum);
             scheduleSave();
         } else if (request.hasDropDatabase() && response.hasReceipt() && !response.getReplayed()) {
             unsavedCounts.remove(request.getDatabase());

@@ -38,7 +38,7 @@ class QuotasTest {
     }
 
     private static void chargeRewrite(UsageEntry.Builder usage, boolean hasHistory) {
-        Quotas quotas = new Quotas(PolicyEntry.newBuilder().setMaxBytes(1).build(), Request.getDefaultInstance());
+        Quotas quotas = new Quotas(PolicyEntry.newBuilder().setMaxBytes(1).build(), Request.getDefaultInstance(), 0);
         quotas.chargeBytes(
                 usage,
                 PreparedCommit.newBuilder()

@@ -107,8 +107,8 @@ class UndoneCommitsTest {
                 TableHead.parseFrom(head).toBuilder().clearCreatedVersion().build());
         index.applyBatch(batch);
 
-        boolean isUndone = fixture.environment.await(
-                index.read(view -> UndoneCommits.isUndone(view, creation.build(), receipt, null)));
+        boolean isUndone = fixture.environment.await(index.read(
+                view -> UndoneCommits.isUndone(view, creation.build(), receipt, null, /* isInherited= */ false)));
         assertThat(isUndone).isTrue();
     }
 

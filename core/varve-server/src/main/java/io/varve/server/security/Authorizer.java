@@ -1,5 +1,6 @@
 package io.varve.server.security;
 
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
@@ -82,7 +83,7 @@ public final class Authorizer {
                         || request.hasListDatabases()
                         || findDenial(grant, request) != null
                 ? getOwner(grant)
-                : request.getDatabase();
+                : BranchNames.getDatabase(request.getDatabase());
     }
 
     /** Returns the owner of work that no database is charged for. No database name has a control character. */
@@ -123,7 +124,8 @@ public final class Authorizer {
             case BEGIN_TRANSACTION, STAGE_BATCH, RENEW_TRANSACTION -> Permission.WRITE;
             case ROLLBACK_TRANSACTION, RESUME_TRANSACTION, ABORT_TRANSACTION -> Permission.WRITE;
             case COMMIT, GET_LOG_POSITION, RESOLVE, CREATE_TAG, RESTORE -> Permission.WRITE;
-            case LIST_HOLDS -> Permission.READ;
+            case LIST_HOLDS, LIST_BRANCHES -> Permission.READ;
+            case CREATE_BRANCH, PUBLISH_BRANCH -> Permission.WRITE;
             // The end of a hold expires nothing by itself.
             case SET_HOLD, DELETE_HOLD -> Permission.WRITE;
             // Deleting a tag can expire its version, and a writer must not be able to destroy history.

@@ -2,6 +2,7 @@ package io.varve.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.RequestValidator;
 import java.util.List;
 
@@ -51,8 +52,9 @@ public record Grant(
         return databasePrefixes.contains("");
     }
 
-    /** Returns whether the token may know of {@code database} and read it. */
-    public boolean coversDatabase(String database) {
+    /** Returns whether the token may know of {@code name} and read it. The grant for a database decides for its branches. */
+    public boolean coversDatabase(String name) {
+        String database = BranchNames.getDatabase(name);
         for (String prefix : databasePrefixes) {
             if (database.startsWith(prefix)) {
                 return true;

@@ -2,6 +2,7 @@ package io.varve.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.Commit;
@@ -12,11 +13,31 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AuthorizerTest {
+    @Test
+    void grantForADatabaseDecidesForItsBranches() {
+        Grant named = new Grant("named", Permission.WRITE, List.of("acme"), List.of());
+        Grant prefixed = new Grant("prefixed", Permission.WRITE, List.of(), List.of("acme-"));
+        Function<String, Request> newCommit = database -> Request.newBuilder()
+                .setDatabase(BranchNames.joinName(database, "acme-x"))
+                .setCommit(Commit.getDefaultInstance())
+                .build();
+
+        assertThat(Authorizer.findDenial(named, newCommit.apply("acme"))).isNull();
+        assertThat(Authorizer.findDenial(prefixed, newCommit.apply("acme-eu"))).isNull();
+        assertThat(Authorizer.findDenial(named, newCommit.apply("acme-eu"))).isNotNull();
+        assertThat(Authorizer.findDenial(prefixed, newCommit.apply("acme"))).isNotNull();
+        assertThat(Authorizer.findDenial(
+                        new Grant("reader", Permission.READ, List.of("acme"), List.of()), newCommit.apply("acme")))
+                .isNotNull();
+        assertThat(Authorizer.getOwner(named, newCommit.apply("acme"))).isEqualTo("acme");
+    }
+
     @Test
     void reportsStoreUriOnlyToAdministratorsOfAllDatabases() {
         assertThat(fetchStoreUri(Grant.forAllDatabases("operator", Permission.ADMIN)))

@@ -38,6 +38,7 @@ public final class MutationDetector {
             ReadLeaseTest.class,
             CopyScenarioTest.class,
             MarkScenarioTest.class,
+            BranchScenarioTest.class,
             RetentionScenarioTest.class,
             PackScenarioTest.class,
             RedactionTest.class);

@@ -40,7 +40,8 @@ final class RuleMutations {
                                 IntStream.concat(
                                                 IntStream.rangeClosed(1, 19),
                                                 IntStream.of(
-                                                        30, 33, 34, 37, 40, 42, 43, 44, 53, 60, 61, 62, 63, 86, 88, 89))
+                                                        30, 33, 34, 37, 40, 42, 43, 44, 53, 60, 61, 62, 63, 86, 88, 89,
+                                                        93, 94, 95, 96, 97))
                                         .mapToObj(number -> "R" + number),
                                 IntStream.concat(IntStream.rangeClosed(1, 16), IntStream.of(19, 20))
                                         .mapToObj(number -> "S" + number))

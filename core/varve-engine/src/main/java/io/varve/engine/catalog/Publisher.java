@@ -1,0 +1,164 @@
+package io.varve.engine.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.varve.engine.format.PublicationEntry;
+import io.varve.engine.format.ReceiptRecord;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.ResultRecords;
+import io.varve.protocol.BranchNames;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.PublishBranch;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a branch's changes to its parent, for one request (R97). Turns that only read first build a {@link PublicationPlan}. That
+ * becomes an ordinary commit in steps, whose removals, marks and offsets expect what the fork version had. So the rules for commits find
+ * the conflicts, and leave the parent's other blocks alone. Its last step also records the publication with the branch.
+ *
+ * <p>Each decision follows a call of {@link #preparePlan} on the same state, so the plan is that of the branch's latest version. Only
+ * memory holds it: after a failover, the re-sent request computes an equal plan, and continues the steps. Confined to the shard's event loop.
+ */
+public final class Publisher {
+    /** The parent's commits wait during the steps, so a branch that keeps changing must not restart them without end. */
+    private static final int MAX_PLAN_COUNT = 4;
+
+    private final String parentName;
+    private final String branchName;
+    private final PublishBranch publish;
+    private @Nullable PublicationPlan plan;
+    private int planCount;
+
+    /** The decision reports it, so that the ledger records it, and a replay takes precedence (R10). */
+    private @Nullable FailureException refusal;
+
+    public Publisher(Request request) {
+        parentName = request.getDatabase();
+        publish = request.getPublishBranch();
+        branchName = BranchNames.joinName(parentName, publish.getBranch());
+    }
+
+    /** Runs one turn, and returns whether the request can be decided on {@code view}. */
+    public boolean preparePlan(IndexView view) {
+        refusal = null;
+        try {
+            Lineage parent = loadParent(view);
+            if (plan == null || !plan.isCurrent(view, parent)) {
+                if (planCount == MAX_PLAN_COUNT) {
+                    throw newConflict(
+                            parent,
+                            "branch '" + publish.getBranch()
+                                    + "' keeps changing during its publication; stop its writers");
+                }
+                plan = new PublicationPlan(view, branchName, publish);
+                planCount++;
+            }
+            PublicationPlan current = plan;
+            if (publish.hasBranchVersion()) {
+                Databases.checkVersion(branchName, current.branch, publish.getBranchVersion());
+            }
+            return current.readTurn(view, parent)
+                    && current.tables.stream()
+                            .allMatch(
+                                    table -> table.insertions.checkParentPage(
+                                            view,
+                                            parent,
+                                            current.branch.getFork(),
+                                            () -> newForkConflict(
+                                                    parent,
+                                                    "table '" + table.table
+                                                            + "' may have received rows with the keys that the branch has upserted or replaced")));
+        } catch (FailureException e) {
+            refusal = e;
+            return true;
+        }
+    }
+
+    /** Throws {@link IncompleteCommitException} until the last step. */
+    public Response decidePublication(Decision decision, Request request) {
+        if (refusal != null) {
+            throw refusal;
+        }
+        IndexView view = decision.getView();
+        PublicationPlan current = requireNonNull(plan);
+        PublicationEntry repeated = findRepeated(current);
+        if (repeated != null) {
+            CommitReceipt receipt = ResultRecords.toMessage(repeated.getReceipt());
+            return Response.newBuilder()
+                    .setReplayed(true)
+                    .setUndone(UndoneCommits.isUndone(view, request, receipt, null, /* isInherited= */ false))
+                    .setReceipt(receipt)
+                    .build();
+        }
+        Lineage parent = loadParent(view);
+        Request commit = request.toBuilder()
+                .setCommit(buildCommit(view, current, parent))
+                .build();
+        PublicationStager stager = new PublicationStager(decision, current, detail -> newForkConflict(parent, detail));
+        Response response;
+        try {
+            response = SteppedCommitter.decidePublication(decision, commit, current.getRevision(), stager::runStep);
+        } catch (FailureException e) {
+            throw e.getFailure().getCode() == FailureCode.BLOCK_NOT_FOUND
+                    ? newForkConflict(
+                            parent,
+                            "a delete or a compaction has rewritten a block that the branch has changed too: "
+                                    + e.getFailure().getMessage())
+                    : e;
+        }
+        ReceiptRecord receipt = ResultRecords.toRecord(response.getReceipt());
+        stager.commitKeys(receipt);
+        PublicationEntry.Builder publication = PublicationEntry.newBuilder()
+                .addAllTables(Lists.transform(current.tables, table -> table.table))
+                .setBranchVersion(current.branch.getVersion())
+                .setReceipt(receipt)
+                .setIsComplete(current.omittedTables.isEmpty());
+        Branches.BRANCHES.put(
+                decision.getBatch(),
+                Branches.encodeKey(branchName, current.branch.getFork().getLogPosition()),
+                current.record.toBuilder().addPublications(publication).build());
+        return response;
+    }
+
+    /** Returns the earlier publication that has left nothing for this one to do, if there is one. */
+    private static @Nullable PublicationEntry findRepeated(PublicationPlan plan) {
+        if (!plan.tables.isEmpty() || !plan.offsets.isEmpty()) {
+            return null;
+        }
+        return plan.repeated != null ? plan.repeated : Iterables.getLast(plan.record.getPublicationsList(), null);
+    }
+
+    private Commit buildCommit(IndexView view, PublicationPlan current, Lineage parent) {
+        if (!parent.containsVersion(current.branch.getFork().getVersion())) {
+            throw newForkConflict(parent, "it was restored to a version that lacks the fork version");
+        }
+        Commit.Builder commit = Commit.newBuilder()
+                .setMessage(
+                        publish.getMessage().isEmpty() ? "Publish branch " + publish.getBranch() : publish.getMessage())
+                .addAllOffsets(current.offsets);
+        current.tables.forEach(
+                table -> commit.addChanges(table.buildChange(view, parent, detail -> newForkConflict(parent, detail))));
+        return commit.build();
+    }
+
+    private Lineage loadParent(IndexView view) {
+        return Lineage.load(
+                view, parentName, Databases.getDatabase(view, parentName).getVersion());
+    }
+
+    private FailureException newForkConflict(Lineage parent, String detail) {
+        return newConflict(parent, "since the fork of branch '" + publish.getBranch() + "', " + detail);
+    }
+
+    private FailureException newConflict(Lineage parent, String detail) {
+        return Databases.newConflict(FailureCode.VERSION_CONFLICT, parentName, parent.getDatabase(), detail);
+    }
+}
