@@ -34,3 +34,29 @@ Three alternating runs on 32 idle cores, before the pool: the full scan takes **
 - **Wide rows.** A block has 6,000 rows, so two columns of 2 million rows take 700 reads, and a row of one organization needs all 45 sections of its block decompressed.
 
 The guess that decoding and validation limit Java was wrong: their faster loops gained a tenth, which is within the spread of the earlier runs.
+
+## Lists for Java, and a smaller pool for Python
+
+The table function can return a whole batch as one row of lists, from which the view extracts each value with `UNNEST` and `list_extract`. A column that the query does not use is still not read.
+The full scan then needs 558 calls in place of 10,000. In a profile on busy cores, the share of the kernel and the JVM's runtime fell from 49% to 24%, and `list_extract` took 12%.
+
+These are three alternating runs on 32 cores, in ms. The host withheld much CPU time in the first. DuckDB on Parquet took 39 to 54 ms for the full scan in the other two.
+
+| Query | Change | Before | After |
+|---|---|---|---|
+| Full scan, Java | Lists | 939, 703, 491 | **309, 310, 391** |
+| The same on 4 cores | Lists | 1,046, 723, 746 | 967, 851, 768 |
+| Wide table, two columns of all rows, Java | Lists | 344, 136, 106 | 345, 147, 146 |
+| Wide table, the latest 20 rows, Java | Lists | 342, 119, 97 | 229, 174, 185 |
+| Full scan, Python | Two decoder threads in place of four | 1,229, 786, 848 | **832, 532, 537** |
+| The same | Eight decoder threads | The same | 1,029, 715, 782 |
+| The same | Eight threads of DuckDB in place of 32 | The same | 968, 745, 726 |
+| The same | Closing DuckDB in the background | 1,140, 633, 681 | 1,229, 786, 848 |
+| Wide table, two columns of all rows, Python | Pages of 12 blocks in place of 32 | 260, 151, 142 | 288, 158, 195 |
+
+The two changes in bold were kept, and lists only for tables of up to 16 columns, none of them nested. That limit lies between the two measured tables, and was not tuned.
+Python's variants ran in turn in one process that closed DuckDB in the background, which was then dropped.
+
+**Both still miss the target**, and so does the wide table. The suspicion about Python's thread for each page was wrong: the scan takes about 390 ms on four busy cores, and longer on 32 idle ones.
+That fewer decoders are faster points to the hand-over of the GIL after each short Arrow call, but no profile confirms it. One call for each page would need native code.
+In Java, dictionaries are still expanded to a string for each row, which DuckDB hashes again.

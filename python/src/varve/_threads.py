@@ -8,8 +8,8 @@ from typing import TypeVar
 
 _T = TypeVar("_T")
 
-# More threads would only compete for the GIL.
-_POOL = ThreadPoolExecutor(4, "varve-decoder")
+# More threads only compete for the GIL: with four, a full scan took half as long again (journal/scan-speed.md).
+_POOL = ThreadPoolExecutor(2, "varve-decoder")
 
 
 def start_thread(function: Callable[[], _T]) -> Future[_T]:

@@ -103,7 +103,7 @@ final class ArrowFile implements SourceFile {
         columns = schema.columns().stream()
                 .map(column -> SourceColumn.ofTyped(column.name(), ValueSql.ofColumn(column)))
                 .toList();
-        relation = "(" + session.addSource(schema, this::scanColumns, 0) + ")";
+        relation = "(" + session.addSource(schema, this::scanColumns) + ")";
     }
 
     @Override

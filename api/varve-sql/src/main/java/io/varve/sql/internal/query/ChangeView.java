@@ -43,8 +43,7 @@ final class ChangeView {
                 "changes",
                 schema,
                 columns -> Iterators.transform(
-                        changes.iterator(), changed -> allocator -> readRows(changed, columns, allocator)),
-                0);
+                        changes.iterator(), changed -> allocator -> readRows(changed, columns, allocator)));
         return "FROM changes";
     }
 

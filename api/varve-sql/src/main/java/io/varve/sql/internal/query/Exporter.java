@@ -43,7 +43,7 @@ public final class Exporter {
         if (format == FileFormat.ARROW) {
             ArrowExporter.exportRows(session, table.getSchema(), rows, file);
         } else {
-            session.createView("source", table.getSchema(), rows, 0);
+            session.createView("source", table.getSchema(), rows);
             // A CSV field with a union is JSON text too.
             List<Column> jsonColumns = table.getSchema().columns().stream()
                     .filter(column -> format == FileFormat.CSV

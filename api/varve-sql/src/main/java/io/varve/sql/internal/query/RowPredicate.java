@@ -37,7 +37,7 @@ public final class RowPredicate {
         }
         // Without the alias, the predicate would be the column's name, and Arrow imports no name above 32 KiB.
         matchQuery = "SELECT CASE WHEN (" + predicate + "\n) THEN true ELSE false END AS is_match FROM " + name;
-        session.createView(table, schema, RowSource.ofBlocks(() -> currentBlocks.iterator()), 0);
+        session.createView(table, schema, RowSource.ofBlocks(() -> currentBlocks.iterator()));
         // Refuses aggregates, window functions and unknown columns, even if no block is read.
         session.describeQuery("SELECT 1 FROM " + name + " WHERE (" + predicate + "\n)");
         ranges = FilterFinder.listRanges(requireNonNull(FilterFinder.findFilters(

@@ -74,7 +74,7 @@ final class SnapshotViews {
                 long rowEstimate = references.size() > 1 && !spellings.isEmpty()
                         ? table.computeSize().rowCount()
                         : 0;
-                session.createView(table.getName(), table.getSchema(), createSource(table), rowEstimate);
+                session.createTableView(table.getName(), table.getSchema(), createSource(table), rowEstimate);
                 if (!spellings.isEmpty()) {
                     namedTables.put(table.getName(), table);
                 }

@@ -133,15 +133,24 @@ public final class SqlSession implements AutoCloseable {
         return allocator;
     }
 
-    /** {@code rowEstimate} orders joins; zero is unknown. */
-    public void createView(String name, TableSchema schema, RowSource rows, long rowEstimate) {
-        execute("CREATE VIEW " + SqlText.quoteName(name) + " AS " + addSource(schema, rows, rowEstimate));
+    public void createView(String name, TableSchema schema, RowSource rows) {
+        execute("CREATE VIEW " + SqlText.quoteName(name) + " AS " + addSource(schema, rows));
+    }
+
+    /** Creates a view for a user's query, which many threads may scan. {@code rowEstimate} orders joins; zero is unknown. */
+    void createTableView(String name, TableSchema schema, RowSource rows, long rowEstimate) {
+        execute("CREATE VIEW " + SqlText.quoteName(name) + " AS "
+                + addSource(schema, rows, rowEstimate, /* allowsLists= */ true));
     }
 
     /** Returns a query that scans {@code rows}. */
-    public String addSource(TableSchema schema, RowSource rows, long rowEstimate) {
+    public String addSource(TableSchema schema, RowSource rows) {
+        return addSource(schema, rows, 0, /* allowsLists= */ false);
+    }
+
+    private String addSource(TableSchema schema, RowSource rows, long rowEstimate, boolean allowsLists) {
         try {
-            return scanFunction.addSource(connection, schema, rows, rowEstimate);
+            return scanFunction.addSource(connection, schema, rows, rowEstimate, allowsLists);
         } catch (SQLException e) {
             throw translateError(e);
         }

@@ -175,15 +175,17 @@ final class VectorCopier {
 
     private void copyStrings(FieldVector source, int start, int count, NativeVector target) {
         if (lengths.length != count) {
-            offsets = new int[count + 1];
             lengths = new long[count];
+        }
+        if (offsets.length <= count) {
+            offsets = new int[count + 1];
             inlineStrings = new long[2 * count];
         }
         source.getOffsetBuffer()
-                .nioBuffer(4L * start, 4 * offsets.length)
+                .nioBuffer(4L * start, 4 * (count + 1))
                 .order(ByteOrder.nativeOrder())
                 .asIntBuffer()
-                .get(offsets);
+                .get(offsets, 0, count + 1);
         int textBytes = offsets[count] - offsets[0];
         text = Bytes.ensureCapacity(text, textBytes + STRING_BYTES, textBytes / 8);
         source.getDataBuffer().getBytes(offsets[0], text, 0, textBytes);
@@ -213,7 +215,7 @@ final class VectorCopier {
             inlineStrings[2 * row] = length | ((input.getInt(start) & PREFIX_MASKS[length]) << Integer.SIZE);
             inlineStrings[2 * row + 1] = input.getLong(start + Integer.BYTES) & SUFFIX_MASKS[length];
         }
-        target.getValues((long) lengths.length * STRING_BYTES).asLongBuffer().put(inlineStrings);
+        target.getValues((long) lengths.length * STRING_BYTES).asLongBuffer().put(inlineStrings, 0, 2 * lengths.length);
     }
 
     /** Returns, for each length of a short string, a mask of its bytes among the {@code size} from {@code offset} on. */

@@ -113,7 +113,7 @@ class BlockSkippingTest {
         List<String> literals = type.equals("VARCHAR") ? TEXTS : type.matches("DATE|TIME.*") ? TIMES : NUMBERS;
         TableSchema schema = TableSchema.of(new Column("id", ColumnType.BIGINT), new Column("x", new ColumnType(type)));
         TableSnapshot table = createTable(schema, literals);
-        session.createView("blocks", schema, RowSource.ofBlocks(table.scanBlocks(List.of())), 0);
+        session.createView("blocks", schema, RowSource.ofBlocks(table.scanBlocks(List.of())));
         session.execute("CREATE TABLE t AS FROM blocks");
 
         int skippedCount = 0;

@@ -172,10 +172,10 @@ class SkippingDifferentialTest {
                 : isNumber ? NUMBER_OPERANDS : values.equals(TEXTS) ? TEXT_OPERANDS : List.of("x::VARCHAR");
         Snapshot snapshot = createTable(new ColumnType(firstType), new ColumnType(lastType));
         TableSnapshot table = TableSnapshot.open(snapshot, "t");
-        reference.createView("blocks", table.getSchema(), RowSource.ofBlocks(table.scanBlocks(List.of())), 0);
+        reference.createView("blocks", table.getSchema(), RowSource.ofBlocks(table.scanBlocks(List.of())));
         reference.execute("CREATE TABLE t AS FROM blocks; PRAGMA disable_optimizer");
         TableSnapshot keys = TableSnapshot.open(snapshot, "keys");
-        reference.createView("keys", keys.getSchema(), RowSource.ofBlocks(keys.scanBlocks(List.of())), 0);
+        reference.createView("keys", keys.getSchema(), RowSource.ofBlocks(keys.scanBlocks(List.of())));
 
         int skippingCount = 0;
         int comparedCount = 0;

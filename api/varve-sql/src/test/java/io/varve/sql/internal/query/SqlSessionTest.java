@@ -14,13 +14,9 @@ class SqlSessionTest {
     void failureOfScanIsNotReportedForLaterQuery() {
         RuntimeException scanFailure = new IllegalStateException("The version has expired");
         try (SqlSession session = SqlSession.openAsync().join()) {
-            session.createView(
-                    "t",
-                    TableSchema.of(new Column("id", ColumnType.BIGINT)),
-                    columns -> {
-                        throw scanFailure;
-                    },
-                    0);
+            session.createView("t", TableSchema.of(new Column("id", ColumnType.BIGINT)), columns -> {
+                throw scanFailure;
+            });
 
             assertThatThrownBy(() -> session.query("FROM t", ResultSet::next)).isSameAs(scanFailure);
             assertThatThrownBy(() -> session.query("SELECT 'x'::INTEGER", ResultSet::next))
