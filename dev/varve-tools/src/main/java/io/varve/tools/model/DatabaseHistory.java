@@ -3,6 +3,7 @@ package io.varve.tools.model;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,7 +29,13 @@ final class DatabaseHistory {
 
     private final Map<Long, Commit> commits = new TreeMap<>();
     private final ListMultimap<Long, Read> reads = ArrayListMultimap.create();
+    private final long firstVersion;
     private long latestVersion;
+
+    DatabaseHistory(long firstVersion) {
+        this.firstVersion = firstVersion;
+        latestVersion = firstVersion;
+    }
 
     /** Returns the highest version that a client has seen, which every later read of the latest version includes (P1). */
     synchronized long getLatestVersion() {
@@ -57,14 +64,15 @@ final class DatabaseHistory {
         });
     }
 
-    /** Throws the {@link ModelViolation} of the earliest version that has one. */
-    synchronized void compareWithModel() {
-        List<DatabaseState> states = new ArrayList<>();
-        for (long version = 0; version <= latestVersion; version++) {
+    /** Throws the {@link ModelViolation} of the earliest version that has one. Returns the latest state. */
+    synchronized DatabaseState compareWithModel(DatabaseState firstState) {
+        // The index of a state is its version.
+        List<DatabaseState> states = new ArrayList<>(Collections.nCopies((int) firstVersion, firstState));
+        for (long version = firstVersion; version <= latestVersion; version++) {
             Commit commit = commits.get(version);
             String step = commit == null ? "" : commit.description;
             try {
-                DatabaseState previous = states.isEmpty() ? DatabaseState.EMPTY : states.get(states.size() - 1);
+                DatabaseState previous = states.isEmpty() ? firstState : states.get(states.size() - 1);
                 states.add(commit == null ? previous : commit.transition.computeState(states));
                 for (Read read : reads.get(version)) {
                     step = read.description;
@@ -76,6 +84,7 @@ final class DatabaseHistory {
                         version, step, String.valueOf(e.getMessage()), describeCommits(version));
             }
         }
+        return DatabaseState.getLatest(states);
     }
 
     private String describeCommits(long lastVersion) {

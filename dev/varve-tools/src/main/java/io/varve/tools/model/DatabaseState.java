@@ -1,7 +1,12 @@
 package io.varve.tools.model;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.varve.table.Column;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -74,6 +79,47 @@ record DatabaseState(Map<String, TableState> tables, long offset) {
             throw new ModelViolation("it changed table '%s', which is absent", table);
         }
         return withTable(table, change.apply(state));
+    }
+
+    /** Returns this state with the changes that a branch has made from {@code fork} to {@code head}. */
+    DatabaseState applyDifference(DatabaseState fork, DatabaseState head) {
+        if (head.offset != fork.offset && offset != fork.offset) {
+            throw new ModelViolation(
+                    "it published the offset %s over %s, which was %s at the fork", head.offset, offset, fork.offset);
+        }
+        DatabaseState result = new DatabaseState(tables, head.offset == fork.offset ? offset : head.offset);
+        for (String table : Sets.union(fork.tables.keySet(), head.tables.keySet())) {
+            TableState before = fork.tables.get(table);
+            TableState after = head.tables.get(table);
+            List<Row> removed = subtractRows(fork.getRows(table), head.getRows(table));
+            List<Row> rows = subtractRows(getRows(table), removed);
+            if (rows.size() != getRows(table).size() - removed.size() || (after == null && !rows.isEmpty())) {
+                throw new ModelViolation(
+                        "it published the removal of rows of table '%s' that the parent has changed", table);
+            }
+            List<Row> added = subtractRows(head.getRows(table), fork.getRows(table));
+            rows.addAll(added);
+            if (after == null) {
+                result = result.withTable(table, null);
+            } else if (before == null
+                    || !removed.isEmpty()
+                    || !added.isEmpty()
+                    || !before.columns.equals(after.columns)) {
+                result = result.withTable(table, new TableState(after.columns, rows));
+            }
+        }
+        return result;
+    }
+
+    private static List<Row> subtractRows(List<Row> rows, List<Row> subtracted) {
+        Multiset<Long> hashes = HashMultiset.create(Lists.transform(subtracted, Row::getHash));
+        List<Row> remaining = new ArrayList<>();
+        for (Row row : rows) {
+            if (!hashes.remove(row.getHash())) {
+                remaining.add(row);
+            }
+        }
+        return remaining;
     }
 
     DatabaseState advanceOffset(long expectedValue) {

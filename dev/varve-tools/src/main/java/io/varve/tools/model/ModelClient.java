@@ -42,6 +42,10 @@ record ModelClient(Tenant tenant, VarveClient client, SplittableRandom random, R
         return client.getDatabase(tenant.name);
     }
 
+    ModelClient withTenant(Tenant other) {
+        return new ModelClient(other, client, random, report);
+    }
+
     Snapshot getLatestSnapshot() {
         long minVersion = tenant.history.getLatestVersion();
         Snapshot snapshot = getDatabase().getSnapshot();

@@ -34,6 +34,7 @@ final class ModelRun {
     private final RunReport report = new RunReport();
     private final Tenant expiringTenant = new Tenant("expiring", /* expires= */ true);
     private final List<Tenant> tenants = List.of(expiringTenant, new Tenant("retained", /* expires= */ false));
+    private final List<BranchActions> branchActions = new ArrayList<>();
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean isStopping;
 
@@ -78,11 +79,14 @@ final class ModelRun {
         try (ObjectStore store = cluster.openStore();
                 StoreReader reader = StoreReader.open(store);
                 VarveClient storeClient = VarveClient.connect(reader)) {
-            tenants.forEach(tenant -> readRetainedVersions(tenant, random.nextBoolean() ? client : storeClient));
+            Stream.concat(tenants.stream(), listBranches().stream())
+                    .forEach(tenant -> readRetainedVersions(tenant, random.nextBoolean() ? client : storeClient));
         }
         storeChecks.restoreBackup(client);
-        tenants.forEach(tenant -> tenant.history.compareWithModel());
+        tenants.forEach(tenant -> tenant.history.compareWithModel(DatabaseState.EMPTY));
         if (settings.awaitsErasure()) {
+            // The branch retains a version that has expired.
+            listBranches().forEach(branch -> client.forceDropDatabase(branch.name));
             storeChecks.eraseVersions(client, expiringTenant);
         }
         storeChecks.runFsck();
@@ -101,6 +105,10 @@ final class ModelRun {
                 for (int index = 0; index < WRITERS_PER_TENANT; index++) {
                     startWriter(newClient(tenant, index == 0 ? first : second));
                 }
+                ModelClient branchClient = newClient(tenant, second);
+                BranchActions actions = new BranchActions(branchClient);
+                branchActions.add(actions);
+                startClientLoop(branchClient, actions::runBranch);
             }
             startExpiries(newClient(expiringTenant, first));
             startFollower(newClient(expiringTenant, first));
@@ -128,6 +136,12 @@ final class ModelRun {
                 threads.forEach(Uninterruptibles::joinUninterruptibly);
             }
         }
+    }
+
+    private List<Tenant> listBranches() {
+        return branchActions.stream()
+                .flatMap(actions -> actions.getLongLivedBranch().stream())
+                .toList();
     }
 
     private ModelClient newClient(Tenant tenant, VarveClient client) {

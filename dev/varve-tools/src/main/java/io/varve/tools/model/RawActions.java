@@ -100,12 +100,14 @@ record RawActions(ModelClient client) {
     }
 
     void restoreVersion() {
-        long version = Math.max(0, client.getLatestSnapshot().getVersion() - client.drawLogUniform(40));
+        long version = Math.max(
+                client.tenant().firstVersion, client.getLatestSnapshot().getVersion() - client.drawLogUniform(40));
         commitJob("restore", database -> database.newRestore(version).commit(), earlier -> earlier.get((int) version));
     }
 
     void restoreTable() {
-        long version = Math.max(0, client.getLatestSnapshot().getVersion() - client.drawLogUniform(40));
+        long version = Math.max(
+                client.tenant().firstVersion, client.getLatestSnapshot().getVersion() - client.drawLogUniform(40));
         String table = client.random().nextInt(3) == 0 ? TABLE : client.drawElement(TableActions.TABLES);
         OffsetChoice choice = client.drawElement(List.of(OffsetChoice.values()));
         commitJob(

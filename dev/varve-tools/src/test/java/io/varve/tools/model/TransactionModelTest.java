@@ -34,11 +34,12 @@ class TransactionModelTest {
 
     @Test
     void versionWithoutCommitMustKeepItsRows() {
-        DatabaseHistory history = new DatabaseHistory();
+        DatabaseHistory history = new DatabaseHistory(0);
         history.recordCommit("append", 1, earlier -> second);
         history.recordRead("scan", 2, first.computeDigest(), DatabaseState::computeDigest);
 
-        assertThatThrownBy(history::compareWithModel).hasMessageStartingWith("Version 2, scan");
+        assertThatThrownBy(() -> history.compareWithModel(DatabaseState.EMPTY))
+                .hasMessageStartingWith("Version 2, scan");
     }
 
     private static RowChange newChange(Kind kind, long firstId) {
