@@ -52,3 +52,6 @@ parent has not committed those keys. That stays true, because every version firs
 
 A wrong guess: we first compared the `Insertion` bounds of both sides to find upserts of one new key. Those bounds also cover the other columns, so the rows (9, 'branch') and (9, 'parent') looked disjoint, and the key
 was duplicated. A test of the commands found it. A branch now also stores the bounds that each upsert would have replaced.
+
+An independent test found two more. A publication whose changes cancelled out counted as a repetition, and left its keys behind, so the tables that a branch has committed to now decide, and not
+their difference. And a job that a truncation on the branch had undone lost that flag, which its carried key now records.

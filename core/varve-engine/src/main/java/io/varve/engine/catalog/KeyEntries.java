@@ -110,13 +110,16 @@ public final class KeyEntries {
                         .build();
     }
 
-    /** A published job keeps its id and its result, and has the version and the block ids of the publication. */
+    /** A published job keeps its id and its result, and has the version of the publication. If it made a version, it also has its block ids. */
     private static KeyEntry applyCompletion(KeyEntry imported, KeyEntry completion) {
         if (!completion.hasPublicationReceipt()) {
             return imported;
         }
         ReceiptRecord.Builder receipt = completion.getPublicationReceipt().toBuilder()
                 .setRequestId(imported.getReceipt().getRequestId());
+        if (!imported.hasChangedTables()) {
+            receipt.clearFirstBlockId().clearAddedBlockCount();
+        }
         if (imported.getReceipt().hasJob()) {
             receipt.setJob(imported.getReceipt().getJob());
         }

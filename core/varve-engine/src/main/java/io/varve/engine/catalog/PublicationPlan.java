@@ -40,6 +40,9 @@ final class PublicationPlan {
     /** The tables that the publication covers, with or without a change. */
     final Set<String> tableNames = new TreeSet<>();
 
+    /** Those of {@link #tableNames} that the branch has committed to. Their keys need carrying, even if the changes cancel out. */
+    final Set<String> committedTables = new TreeSet<>();
+
     /** The tables that the branch has changed since its fork or their publication, and that this one omits. */
     final Set<String> omittedTables = new TreeSet<>();
 
@@ -130,6 +133,9 @@ final class PublicationPlan {
                 }
             } else if (publication == null) {
                 tableNames.add(table);
+                if (changedVersions.containsKey(table)) {
+                    committedTables.add(table);
+                }
             } else if (isPending) {
                 throw newRefusal(
                         "table '%s' was published as version %d, and has changed on the branch since. Create a new branch for further changes"

@@ -16,8 +16,10 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
+import io.varve.engine.state.ResultRecords;
 import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Request;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -131,16 +133,35 @@ final class PublicationStager {
     private void writeKey(String key, KeyEntry entry) {
         KeyEntry parent = KeyEntries.getEntry(view, parentName, key);
         long version = parent.getReceipt().getVersion();
+        // Only a job without a version can share the number of a publication that did not carry it.
+        boolean isOtherEmptyJob = !parent.hasChangedTables() && entry.hasChangedTables();
         if (!parent.hasReceipt()) {
             KeyEntries.importEntry(
-                    decision, parentName, importId, Keys.append(Keys.encode(parentName), key), entry.toByteString());
+                    decision,
+                    parentName,
+                    importId,
+                    Keys.append(Keys.encode(parentName), key),
+                    markIfUndone(entry).toByteString());
         } else if (plan.record.getPublicationsList().stream()
-                .noneMatch(earlier -> earlier.getReceipt().getVersion() == version
-                        && parent.getReceipt().getFirstBlockId()
-                                == earlier.getReceipt().getFirstBlockId())) {
+                .noneMatch(earlier -> earlier.getReceipt().getVersion() == version && !isOtherEmptyJob)) {
             throw conflict.apply("idempotency key '" + key + "' was committed as version " + version
                     + ", so the job would apply twice");
         }
+    }
+
+    private KeyEntry markIfUndone(KeyEntry entry) {
+        Request lookup = Request.newBuilder().setDatabase(plan.branchName).build();
+        return entry.hasChangedTables()
+                        && UndoneCommits.isUndone(
+                                view,
+                                lookup,
+                                ResultRecords.toMessage(entry.getReceipt()),
+                                entry.getChangedTables(),
+                                /* isInherited= */ false)
+                ? entry.toBuilder()
+                        .setChangedTables(entry.getChangedTables().toBuilder().setWasUndoneOnBranch(true))
+                        .build()
+                : entry;
     }
 
     private boolean writeBlocks(PreparedCommit.Builder prepared) {

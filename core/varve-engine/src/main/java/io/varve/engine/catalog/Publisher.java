@@ -3,7 +3,6 @@ package io.varve.engine.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.varve.engine.format.PublicationEntry;
 import io.varve.engine.format.ReceiptRecord;
 import io.varve.engine.index.IndexView;
@@ -117,7 +116,7 @@ public final class Publisher {
         ReceiptRecord receipt = ResultRecords.toRecord(response.getReceipt());
         stager.commitKeys(receipt);
         PublicationEntry.Builder publication = PublicationEntry.newBuilder()
-                .addAllTables(Lists.transform(current.tables, table -> table.table))
+                .addAllTables(current.committedTables)
                 .setBranchVersion(current.branch.getVersion())
                 .setReceipt(receipt)
                 .setIsComplete(current.omittedTables.isEmpty());
@@ -130,10 +129,10 @@ public final class Publisher {
 
     /** Returns the earlier publication that has left nothing for this one to do, if there is one. */
     private static @Nullable PublicationEntry findRepeated(PublicationPlan plan) {
-        if (!plan.tables.isEmpty() || !plan.offsets.isEmpty()) {
-            return null;
-        }
-        return plan.repeated != null ? plan.repeated : Iterables.getLast(plan.record.getPublicationsList(), null);
+        PublicationEntry last = Iterables.getLast(plan.record.getPublicationsList(), null);
+        return plan.committedTables.isEmpty() && plan.offsets.isEmpty()
+                ? (plan.repeated == null ? last : plan.repeated)
+                : null;
     }
 
     private Commit buildCommit(IndexView view, PublicationPlan current, Lineage parent) {

@@ -50,6 +50,9 @@ public final class UndoneCommits {
         if (tables == null) {
             return false;
         }
+        if (tables.getWasUndoneOnBranch()) {
+            return true;
+        }
         if (Databases.isDroppedSince(view, isInherited ? BranchNames.getDatabase(name) : name, receipt.getVersion())) {
             return true;
         }

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.report.Report;
 import io.varve.bench.run.Deployment;
+import io.varve.client.BranchOptions;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.RequestIdentity;
@@ -127,6 +128,37 @@ final class OperationSuite {
         });
     }
 
+    private void measureBranches() {
+        List<VersionInfo> versions = drawVersions();
+        timer.measureOperation(
+                "create_branch",
+                index -> database.createBranch(
+                        "branch-" + index,
+                        index % 2 == 0
+                                ? BranchOptions.DEFAULT
+                                : BranchOptions.DEFAULT.withForkVersion(
+                                        versions.get(index).version())));
+        timer.measureOperation(
+                "list_branch_blocks",
+                1,
+                index -> checkSize(
+                        database.getBranch("branch-0")
+                                .getSnapshot()
+                                .listBlocks(LoadSpec.TABLE)
+                                .limit(LISTED_ENTRY_COUNT),
+                        LISTED_ENTRY_COUNT));
+        timer.measureOperation(
+                "branch_commit",
+                index -> database.getBranch("branch-" + index)
+                        .newCommit()
+                        .addBlock("branched", new byte[] {(byte) index})
+                        .commit());
+        timer.measureOperation(
+                "publish_branch",
+                index -> database.newPublication("branch-" + index).commit());
+        timer.measureOperation("drop_branch", index -> database.dropBranch("branch-" + index));
+    }
+
     private void measureMutations() {
         long[] versions = LongStream.generate(subject::drawVersion)
                 .distinct()
@@ -134,6 +166,7 @@ final class OperationSuite {
                 .sorted()
                 .toArray();
         timer.measureOperation("commit", index -> subject.newCommit().commit());
+        measureBranches();
         timer.measureOperation(
                 "replace_old_block",
                 index -> subject.newCommit()

@@ -279,6 +279,34 @@ final class BranchScenarioTest extends ScenarioTestBase {
     }
 
     @Test
+    void publicationCarriesTheKeysOfChangesThatCancelOut() {
+        appendText(database, "inherited");
+        createBranch();
+        await(branch.newCommit().addBlock("users", encodeText("user")).commitAsync());
+        await(branch.newCommit()
+                .removeBlock(TABLE, runJob(branch, "removed").firstBlockId())
+                .commitAsync());
+        await(database.newPublication(BRANCH).addTable("users").commitAsync());
+
+        assertThat(publishBranch().replayed()).isFalse();
+        assertThat(publishBranch().replayed()).isTrue();
+        assertThat(runJob(database, "removed").replayed()).isTrue();
+        assertThat(readTable()).containsExactly("inherited");
+    }
+
+    @Test
+    void publishedJobStaysUndone() {
+        createBranch();
+        runJob(branch, "truncated");
+        await(branch.newCommit().truncateTable(TABLE).commitAsync());
+        runJob(branch, "kept");
+        publishBranch();
+
+        assertThat(runJob(database, "truncated").undone()).isTrue();
+        assertThat(runJob(database, "kept").undone()).isFalse();
+    }
+
+    @Test
     void publicationOfOneTableIsRefusedIfAJobOrAnOffsetSpansAnother() {
         createBranch();
         await(newCommit(branch, "event")
