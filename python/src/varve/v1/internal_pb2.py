@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from varve.v1 import read_pb2 as varve_dot_v1_dot_read__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17varve/v1/internal.proto\x12\x08varve.v1\x1a\x13varve/v1/read.proto\"l\n\x0fInternalContext\x12)\n\x07uploads\x18\x01 \x03(\x0b\x32\x18.varve.v1.UploadedObject\x12\x11\n\tupload_ms\x18\x06 \x01(\x04\x12\x15\n\rforward_count\x18\x07 \x01(\rJ\x04\x08\x05\x10\x06\"\x88\x01\n\x0eUploadedObject\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12\x0e\n\x06object\x18\x02 \x01(\t\x12\x13\n\x0b\x62lock_sizes\x18\x03 \x03(\r\x12\x17\n\x0f\x62lock_checksums\x18\x04 \x03(\x07\x12$\n\x05share\x18\x05 \x01(\x0b\x32\x15.varve.v1.UploadShare\"_\n\x0bUploadShare\x12(\n\x06object\x18\x01 \x01(\x0b\x32\x18.varve.v1.UploadedObject\x12\x13\n\x0bstart_index\x18\x02 \x01(\r\x12\x11\n\tend_index\x18\x03 \x01(\r\"O\n\rBlockLocation\x12\x0e\n\x06object\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x0c\n\x04size\x18\x03 \x01(\r\x12\x10\n\x08\x63hecksum\x18\x04 \x01(\x07\"}\n\x0cLocatedBlock\x12(\n\x05\x62lock\x18\x01 \x01(\x0b\x32\x19.varve.v1.BlockDescriptor\x12)\n\x08location\x18\x02 \x01(\x0b\x32\x17.varve.v1.BlockLocation\x12\x18\n\x10removed_versions\x18\x03 \x03(\x04\x42\'\n\x14io.varve.protocol.v1B\rInternalProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17varve/v1/internal.proto\x12\x08varve.v1\x1a\x13varve/v1/read.proto\"\xde\x01\n\x0fInternalContext\x12)\n\x07uploads\x18\x01 \x03(\x0b\x32\x18.varve.v1.UploadedObject\x12\x11\n\tupload_ms\x18\x06 \x01(\x04\x12\x15\n\rforward_count\x18\x07 \x01(\r\x12>\n\x0b\x63pu_time_ns\x18\xb8\x03 \x03(\x0b\x32(.varve.v1.InternalContext.CpuTimeNsEntry\x1a\x30\n\x0e\x43puTimeNsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01J\x04\x08\x05\x10\x06\"\x88\x01\n\x0eUploadedObject\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12\x0e\n\x06object\x18\x02 \x01(\t\x12\x13\n\x0b\x62lock_sizes\x18\x03 \x03(\r\x12\x17\n\x0f\x62lock_checksums\x18\x04 \x03(\x07\x12$\n\x05share\x18\x05 \x01(\x0b\x32\x15.varve.v1.UploadShare\"_\n\x0bUploadShare\x12(\n\x06object\x18\x01 \x01(\x0b\x32\x18.varve.v1.UploadedObject\x12\x13\n\x0bstart_index\x18\x02 \x01(\r\x12\x11\n\tend_index\x18\x03 \x01(\r\"O\n\rBlockLocation\x12\x0e\n\x06object\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x0c\n\x04size\x18\x03 \x01(\r\x12\x10\n\x08\x63hecksum\x18\x04 \x01(\x07\"}\n\x0cLocatedBlock\x12(\n\x05\x62lock\x18\x01 \x01(\x0b\x32\x19.varve.v1.BlockDescriptor\x12)\n\x08location\x18\x02 \x01(\x0b\x32\x17.varve.v1.BlockLocation\x12\x18\n\x10removed_versions\x18\x03 \x03(\x04\x42\'\n\x14io.varve.protocol.v1B\rInternalProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,14 +33,18 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'varve.v1.internal_pb2', _gl
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\024io.varve.protocol.v1B\rInternalProtoP\001'
-  _globals['_INTERNALCONTEXT']._serialized_start=58
-  _globals['_INTERNALCONTEXT']._serialized_end=166
-  _globals['_UPLOADEDOBJECT']._serialized_start=169
-  _globals['_UPLOADEDOBJECT']._serialized_end=305
-  _globals['_UPLOADSHARE']._serialized_start=307
-  _globals['_UPLOADSHARE']._serialized_end=402
-  _globals['_BLOCKLOCATION']._serialized_start=404
-  _globals['_BLOCKLOCATION']._serialized_end=483
-  _globals['_LOCATEDBLOCK']._serialized_start=485
-  _globals['_LOCATEDBLOCK']._serialized_end=610
+  _globals['_INTERNALCONTEXT_CPUTIMENSENTRY']._loaded_options = None
+  _globals['_INTERNALCONTEXT_CPUTIMENSENTRY']._serialized_options = b'8\001'
+  _globals['_INTERNALCONTEXT']._serialized_start=59
+  _globals['_INTERNALCONTEXT']._serialized_end=281
+  _globals['_INTERNALCONTEXT_CPUTIMENSENTRY']._serialized_start=227
+  _globals['_INTERNALCONTEXT_CPUTIMENSENTRY']._serialized_end=275
+  _globals['_UPLOADEDOBJECT']._serialized_start=284
+  _globals['_UPLOADEDOBJECT']._serialized_end=420
+  _globals['_UPLOADSHARE']._serialized_start=422
+  _globals['_UPLOADSHARE']._serialized_end=517
+  _globals['_BLOCKLOCATION']._serialized_start=519
+  _globals['_BLOCKLOCATION']._serialized_end=598
+  _globals['_LOCATEDBLOCK']._serialized_start=600
+  _globals['_LOCATEDBLOCK']._serialized_end=725
 # @@protoc_insertion_point(module_scope)

@@ -7,14 +7,23 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class InternalContext(_message.Message):
-    __slots__ = ("uploads", "upload_ms", "forward_count")
+    __slots__ = ("uploads", "upload_ms", "forward_count", "cpu_time_ns")
+    class CpuTimeNsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     UPLOADS_FIELD_NUMBER: _ClassVar[int]
     UPLOAD_MS_FIELD_NUMBER: _ClassVar[int]
     FORWARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    CPU_TIME_NS_FIELD_NUMBER: _ClassVar[int]
     uploads: _containers.RepeatedCompositeFieldContainer[UploadedObject]
     upload_ms: int
     forward_count: int
-    def __init__(self, uploads: _Optional[_Iterable[_Union[UploadedObject, _Mapping]]] = ..., upload_ms: _Optional[int] = ..., forward_count: _Optional[int] = ...) -> None: ...
+    cpu_time_ns: _containers.ScalarMap[str, int]
+    def __init__(self, uploads: _Optional[_Iterable[_Union[UploadedObject, _Mapping]]] = ..., upload_ms: _Optional[int] = ..., forward_count: _Optional[int] = ..., cpu_time_ns: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class UploadedObject(_message.Message):
     __slots__ = ("generation", "object", "block_sizes", "block_checksums", "share")

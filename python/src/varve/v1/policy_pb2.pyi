@@ -58,11 +58,27 @@ class PolicyDescriptor(_message.Message):
     def __init__(self, name: _Optional[str] = ..., is_prefix: bool = ..., settings: _Optional[_Union[PolicySettings, _Mapping]] = ...) -> None: ...
 
 class GetUsage(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("activity_start_time_ms",)
+    ACTIVITY_START_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    activity_start_time_ms: int
+    def __init__(self, activity_start_time_ms: _Optional[int] = ...) -> None: ...
+
+class Activity(_message.Message):
+    __slots__ = ("commit_count", "written_bytes", "read_count", "read_bytes", "cpu_time_us")
+    COMMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_BYTES_FIELD_NUMBER: _ClassVar[int]
+    READ_COUNT_FIELD_NUMBER: _ClassVar[int]
+    READ_BYTES_FIELD_NUMBER: _ClassVar[int]
+    CPU_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    commit_count: int
+    written_bytes: int
+    read_count: int
+    read_bytes: int
+    cpu_time_us: int
+    def __init__(self, commit_count: _Optional[int] = ..., written_bytes: _Optional[int] = ..., read_count: _Optional[int] = ..., read_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ...) -> None: ...
 
 class UsageDescriptor(_message.Message):
-    __slots__ = ("stored_bytes", "commit_count", "read_count", "policy", "next_block_id", "mark_horizon", "first_unshared_block_id")
+    __slots__ = ("stored_bytes", "commit_count", "read_count", "policy", "next_block_id", "mark_horizon", "first_unshared_block_id", "activity")
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     COMMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
     READ_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -70,6 +86,7 @@ class UsageDescriptor(_message.Message):
     NEXT_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     MARK_HORIZON_FIELD_NUMBER: _ClassVar[int]
     FIRST_UNSHARED_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
+    ACTIVITY_FIELD_NUMBER: _ClassVar[int]
     stored_bytes: int
     commit_count: int
     read_count: int
@@ -77,4 +94,5 @@ class UsageDescriptor(_message.Message):
     next_block_id: int
     mark_horizon: int
     first_unshared_block_id: int
-    def __init__(self, stored_bytes: _Optional[int] = ..., commit_count: _Optional[int] = ..., read_count: _Optional[int] = ..., policy: _Optional[_Union[PolicySettings, _Mapping]] = ..., next_block_id: _Optional[int] = ..., mark_horizon: _Optional[int] = ..., first_unshared_block_id: _Optional[int] = ...) -> None: ...
+    activity: Activity
+    def __init__(self, stored_bytes: _Optional[int] = ..., commit_count: _Optional[int] = ..., read_count: _Optional[int] = ..., policy: _Optional[_Union[PolicySettings, _Mapping]] = ..., next_block_id: _Optional[int] = ..., mark_horizon: _Optional[int] = ..., first_unshared_block_id: _Optional[int] = ..., activity: _Optional[_Union[Activity, _Mapping]] = ...) -> None: ...

@@ -221,7 +221,7 @@ class TableDelta(_message.Message):
     def __init__(self, table: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., created: bool = ..., truncated: bool = ..., dropped: bool = ..., metadata_changed: bool = ..., inserted_block_count: _Optional[int] = ..., marked_block_ids: _Optional[_Iterable[int]] = ..., marked_row_count: _Optional[int] = ..., rows_unchanged: bool = ..., deleted_rows: _Optional[_Iterable[_Union[_commit_pb2.RowMarks, _Mapping]]] = ...) -> None: ...
 
 class ListDatabases(_message.Message):
-    __slots__ = ("shard", "after_database", "limit", "with_usage", "only_auto_compacted", "prefix", "scope")
+    __slots__ = ("shard", "after_database", "limit", "with_usage", "only_auto_compacted", "prefix", "scope", "activity_start_time_ms")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     AFTER_DATABASE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -229,6 +229,7 @@ class ListDatabases(_message.Message):
     ONLY_AUTO_COMPACTED_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     SCOPE_FIELD_NUMBER: _ClassVar[int]
+    ACTIVITY_START_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     shard: int
     after_database: str
     limit: int
@@ -236,7 +237,8 @@ class ListDatabases(_message.Message):
     only_auto_compacted: bool
     prefix: str
     scope: DatabaseScope
-    def __init__(self, shard: _Optional[int] = ..., after_database: _Optional[str] = ..., limit: _Optional[int] = ..., with_usage: bool = ..., only_auto_compacted: bool = ..., prefix: _Optional[str] = ..., scope: _Optional[_Union[DatabaseScope, _Mapping]] = ...) -> None: ...
+    activity_start_time_ms: int
+    def __init__(self, shard: _Optional[int] = ..., after_database: _Optional[str] = ..., limit: _Optional[int] = ..., with_usage: bool = ..., only_auto_compacted: bool = ..., prefix: _Optional[str] = ..., scope: _Optional[_Union[DatabaseScope, _Mapping]] = ..., activity_start_time_ms: _Optional[int] = ...) -> None: ...
 
 class DatabaseScope(_message.Message):
     __slots__ = ("names", "prefixes")

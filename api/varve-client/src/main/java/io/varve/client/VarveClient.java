@@ -220,14 +220,14 @@ public final class VarveClient implements AutoCloseable {
     /** Returns all databases in name order. The result is not an atomic snapshot. */
     public List<DatabaseInfo> listDatabases() {
         return mergeByName(
-                Listing.readConcurrently(startShardListings(getClusterStatus(), /* withUsage= */ false)),
+                Listing.readConcurrently(startShardListings(getClusterStatus(), ListDatabases.newBuilder())),
                 DatabaseInfo::fromDescriptor);
     }
 
     public CompletableFuture<List<DatabaseInfo>> listDatabasesAsync() {
         return getClusterStatusAsync()
                 .thenCompose(
-                        status -> Futures.collectResults(startShardListings(status, /* withUsage= */ false).stream()
+                        status -> Futures.collectResults(startShardListings(status, ListDatabases.newBuilder()).stream()
                                 .map(Listing::toListAsync)
                                 .toList()))
                 .thenApply(databases -> mergeByName(databases, DatabaseInfo::fromDescriptor));
@@ -236,18 +236,39 @@ public final class VarveClient implements AutoCloseable {
     /** Returns the usage of all databases in name order. The result is not an atomic snapshot. */
     public List<DatabaseUsage> listUsage() {
         return mergeByName(
-                Listing.readConcurrently(startShardListings(getClusterStatus(), /* withUsage= */ true)),
+                Listing.readConcurrently(startShardListings(
+                        getClusterStatus(), ListDatabases.newBuilder().setWithUsage(true))),
                 database -> DatabaseUsage.fromDescriptor(this, database));
     }
 
     public DatabaseUsage getUsage(String database) {
-        return DatabaseUsage.fromDescriptor(
-                this,
-                getDatabase(database)
-                        .startRead(
-                                Request.newBuilder().setGetUsage(GetUsage.getDefaultInstance()),
-                                response -> response.getDatabasePage().getDatabases(0))
-                        .awaitResult());
+        return DatabaseUsage.fromDescriptor(this, readUsage(database, GetUsage.newBuilder()));
+    }
+
+    /** Returns what each database has used in at least the last {@code age}, of up to 366 days, in name order. */
+    public List<DatabaseActivity> listActivity(Duration age) {
+        long startMillis = DatabaseActivity.computeStartMillis(
+                age, dispatcher.environment().currentTimeMillis());
+        ListDatabases.Builder query =
+                ListDatabases.newBuilder().setWithUsage(true).setActivityStartTimeMs(startMillis);
+        return mergeByName(
+                Listing.readConcurrently(startShardListings(getClusterStatus(), query)),
+                database -> DatabaseActivity.fromDescriptor(database, startMillis));
+    }
+
+    public DatabaseActivity getActivity(String database, Duration age) {
+        long startMillis = DatabaseActivity.computeStartMillis(
+                age, dispatcher.environment().currentTimeMillis());
+        return DatabaseActivity.fromDescriptor(
+                readUsage(database, GetUsage.newBuilder().setActivityStartTimeMs(startMillis)), startMillis);
+    }
+
+    private DatabaseDescriptor readUsage(String database, GetUsage.Builder query) {
+        return getDatabase(database)
+                .startRead(
+                        Request.newBuilder().setGetUsage(query),
+                        response -> response.getDatabasePage().getDatabases(0))
+                .awaitResult();
     }
 
     public ClusterPolicies getPolicies() {
@@ -303,13 +324,10 @@ public final class VarveClient implements AutoCloseable {
     }
 
     /** Requests the first page of every shard at once. */
-    private List<Listing<DatabaseDescriptor>> startShardListings(ClusterStatus status, boolean withUsage) {
+    private List<Listing<DatabaseDescriptor>> startShardListings(ClusterStatus status, ListDatabases.Builder template) {
         List<Listing<DatabaseDescriptor>> listings = new ArrayList<>();
         for (int shard = 0; shard < status.shards().size(); shard++) {
-            ListDatabases query = ListDatabases.newBuilder()
-                    .setShard(shard)
-                    .setWithUsage(withUsage)
-                    .build();
+            ListDatabases query = template.setShard(shard).build();
             Call<Listing.Page<DatabaseDescriptor>> firstPage =
                     PageSources.listDatabases(dispatcher, query).fetchPage(Limits.MAX_PAGE_ENTRIES);
             listings.add(new Listing<>(limit -> firstPage));

@@ -2,6 +2,7 @@ package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.varve.client.CommitBuilder;
 import io.varve.client.Policy;
 import io.varve.client.Snapshot;
@@ -72,6 +73,29 @@ class PolicyCommandTest {
         runAsOperator("policy", "remove", "trial-a").assertExitCode(1);
         runAsOperator("policy", "remove", "--database-prefix=trial-").assertExitCode(0);
         runAs(tenant, "import", "trial-a", "events", rows).assertExitCode(0);
+    }
+
+    @Test
+    void reportsTheActivityOfATenantOnlyToThoseWhoCanReadIt() throws IOException {
+        client.createDatabase("billed");
+        Path tenant = cluster.createToken("reader", "read", "--database=billed");
+        runAsOperator("import", "billed", "events", Files.writeString(directory.resolve("billed.csv"), "id\n1\n"))
+                .assertExitCode(0);
+        client.getDatabase("billed").getSnapshot().readBlock("events", 1);
+
+        JsonNode databases = runAs(tenant, "usage", "--since=24h", "--sort=cpu_seconds")
+                .parseJson(0)
+                .get("databases");
+
+        assertThat(databases.findValuesAsText("name")).containsExactly("billed");
+        long storedBytes = client.getUsage("billed").storedBytes();
+        assertThat(databases.get(0).get("commit_count").asLong()).isOne();
+        assertThat(databases.get(0).get("written_bytes").asLong()).isEqualTo(storedBytes);
+        assertThat(databases.get(0).get("read_bytes").asLong()).isEqualTo(storedBytes);
+        assertThat(databases.get(0).get("cpu_seconds").isNumber()).isTrue();
+        assertThat(client.getActivity("billed", Duration.ofHours(24)).cpuTime()).isPositive();
+        runAs(tenant, "usage", "--since=367d").assertExitCode(2);
+        runAs(tenant, "usage", "--sort=cpu_seconds").assertExitCode(2);
     }
 
     @Test

@@ -177,7 +177,20 @@ public enum DatabaseFamily {
         }
     },
     TABLE_RESTORES(Family.TABLE_RESTORES, Removal.DELETED),
-    INHERITED_REMOVALS(Family.INHERITED_REMOVALS, Removal.DELETED);
+    INHERITED_REMOVALS(Family.INHERITED_REMOVALS, Removal.DELETED),
+    USAGE_SAMPLES(Family.USAGE_SAMPLES, Removal.DELETED) {
+        @Override
+        boolean isNeeded(GarbageScan scan, byte[] key, ByteString value) {
+            return true;
+        }
+
+        /** A copy is billed only for its own activity. */
+        @Override
+        @Nullable
+        ByteString exportValue(IndexView view, byte[] key, ByteString value) {
+            return null;
+        }
+    };
 
     /** What happens to an entry that no retained version needs. */
     private enum Removal {

@@ -17,6 +17,7 @@ import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.DatabasePage;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetUsage;
 import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
@@ -131,7 +132,15 @@ public final class Databases {
                     && (!database.hasFork() || list.getOnlyAutoCompacted())
                     && (!list.getOnlyAutoCompacted()
                             || Policies.needsCompactor(Policies.resolvePolicy(view, name), database))) {
-                scan.addEntry(describeDatabase(view, name, database, list.getWithUsage()), page::addDatabases);
+                DatabaseDescriptor.Builder descriptor = describeDatabase(view, name, database, list.getWithUsage());
+                if (list.getWithUsage() && list.hasActivityStartTimeMs()) {
+                    scan.recordSeek();
+                    descriptor
+                            .getUsageBuilder()
+                            .setActivity(
+                                    UsageSamples.describeActivity(view, name, database, list.getActivityStartTimeMs()));
+                }
+                scan.addEntry(descriptor.build(), page::addDatabases);
             }
         }
         return Response.newBuilder()
@@ -142,14 +151,22 @@ public final class Databases {
     public static Response getUsage(Query query, Request request) {
         query.requireWholeLog();
         String name = request.getDatabase();
-        DatabaseDescriptor descriptor =
-                describeDatabase(query.getView(), name, getDatabase(query.getView(), name), /* withUsage= */ true);
+        DatabaseEntry database = getDatabase(query.getView(), name);
+        DatabaseDescriptor.Builder descriptor =
+                describeDatabase(query.getView(), name, database, /* withUsage= */ true);
+        GetUsage get = request.getGetUsage();
+        if (get.hasActivityStartTimeMs()) {
+            descriptor
+                    .getUsageBuilder()
+                    .setActivity(UsageSamples.describeActivity(
+                            query.getView(), name, database, get.getActivityStartTimeMs()));
+        }
         return Response.newBuilder()
                 .setDatabasePage(DatabasePage.newBuilder().addDatabases(descriptor))
                 .build();
     }
 
-    private static DatabaseDescriptor describeDatabase(
+    private static DatabaseDescriptor.Builder describeDatabase(
             IndexView view, String name, DatabaseEntry database, boolean withUsage) {
         DatabaseDescriptor.Builder descriptor = DatabaseDescriptor.newBuilder()
                 .setName(name)
@@ -158,7 +175,7 @@ public final class Databases {
         if (withUsage) {
             descriptor.setUsage(Usage.describeUsage(view, name, database));
         }
-        return descriptor.build();
+        return descriptor;
     }
 
     /** Returns the entry of a name, also if its database was dropped. */
@@ -192,6 +209,12 @@ public final class Databases {
         return database;
     }
 
+    /** Returns whether {@code name} has a database now. */
+    public static boolean isLive(IndexView view, String name) {
+        DatabaseEntry database = findEntry(view, name);
+        return database != null && !database.getDropped();
+    }
+
     /** Returns whether {@code name} has or had a database. */
     public static boolean hasEverExisted(IndexView view, String name) {
         return findEntry(view, name) != null;
@@ -223,6 +246,7 @@ public final class Databases {
             Decision decision, Request request, DatabaseEntry.Builder database, Manifest.Builder manifest) {
         checkState(!database.hasPreparedCommit(), "Database '%s' has an unfinished commit", request.getDatabase());
         long timeMillis = CommitTimes.assignTime(decision.getWallTime(), database, manifest);
+        UsageSamples.sampleIfDue(decision, request.getDatabase(), database);
         putDatabase(decision, request.getDatabase(), database.setCommitTimeMs(timeMillis));
         manifest.setVersion(database.getVersion())
                 .setCommitTimeMs(timeMillis)

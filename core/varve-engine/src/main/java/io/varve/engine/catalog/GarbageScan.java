@@ -188,6 +188,7 @@ final class GarbageScan {
                         ? Keys.append(removeLastNumber(key), Keys.invertOrder(horizon))
                         : null;
             }
+            case USAGE_SAMPLES -> Keys.getPrefixEnd(databaseKey);
             case BLOCKS -> skipLiveBlocks(entry.key().toByteArray(), Blocks.decodeBlock(Family.BLOCKS, entry.value()));
             default -> null;
         };

@@ -58,7 +58,7 @@ record Renumbering(long versionOffset, long blockIdOffset) {
             case TAGS -> TagRecord.getDefaultInstance();
             case OFFSETS, OFFSET_HEADS -> OffsetEntry.getDefaultInstance();
             case DELETION_VECTORS -> DeletionVectorRecord.getDefaultInstance();
-            case TAGGED_VERSIONS, TABLE_METADATA, INSERTIONS, HOLDS, INHERITED_REMOVALS -> null;
+            case TAGGED_VERSIONS, TABLE_METADATA, INSERTIONS, HOLDS, INHERITED_REMOVALS, USAGE_SAMPLES -> null;
         };
     }
 
@@ -66,7 +66,7 @@ record Renumbering(long versionOffset, long blockIdOffset) {
         int lastOffset = suffix.size() - Long.BYTES;
         // A version at the end of a key is inverted.
         return switch (family) {
-            case DATABASES, IDEMPOTENCY_KEYS, TABLE_HEADS, OFFSET_HEADS, HOLDS -> suffix;
+            case DATABASES, IDEMPOTENCY_KEYS, TABLE_HEADS, OFFSET_HEADS, HOLDS, USAGE_SAMPLES -> suffix;
             case BLOCKS, REMOVED_BLOCKS -> addAt(suffix, lastOffset, blockIdOffset);
             case TAGS -> addAt(suffix, 0, versionOffset);
             case TABLE_DEFINITIONS,

@@ -3,6 +3,7 @@ package io.varve.engine.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.format.ActivityRecord;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.PendingImport;
 import io.varve.engine.format.PolicyEntry;
@@ -17,7 +18,6 @@ import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.UsageDescriptor;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,13 +26,23 @@ import java.util.TreeMap;
 public final class Usage {
     private Usage() {}
 
-    /** Adds {@code readCounts}, by database name, to the stored counts. */
-    public static void addReads(Decision decision, Map<String, Long> readCounts) {
-        readCounts.forEach((name, readCount) -> {
-            DatabaseEntry database = requireNonNull(Databases.findEntry(decision.getView(), name));
-            UsageEntry usage = getUsage(database);
-            putUsage(decision, name, database, usage.toBuilder().setReadCount(usage.getReadCount() + readCount));
-        });
+    /** Adds the reads and the CPU time of {@code counts} to the counters of the database {@code name}. */
+    public static void addActivity(Decision decision, String name, ActivityRecord counts) {
+        DatabaseEntry stored = Databases.getDatabase(decision.getView(), name);
+        UsageEntry usage = getUsage(stored);
+        DatabaseEntry.Builder database = stored.toBuilder()
+                .setUsage(usage.toBuilder()
+                        .setReadCount(usage.getReadCount() + counts.getReadCount())
+                        .setReadBytes(usage.getReadBytes() + counts.getReadBytes())
+                        .setCpuTimeUs(usage.getCpuTimeUs() + counts.getCpuTimeUs()));
+        UsageSamples.sampleIfDue(decision, name, database);
+        putUsage(decision, name, stored, database.getUsageBuilder());
+    }
+
+    static long countCommits(DatabaseEntry database) {
+        return database.getVersion()
+                - database.getFirstVersion()
+                - database.getUsage().getInheritedCommitCount();
     }
 
     /**
@@ -76,7 +86,13 @@ public final class Usage {
      * counted at the source already, so a copy starts at zero, and a database that replaces its dropped self continues from there.
      */
     static UsageEntry.Builder importUsage(DatabaseEntry restored, PendingImport pending) {
-        UsageEntry.Builder usage = getUsage(restored).toBuilder().clearQuotaTimeUs();
+        UsageEntry.Builder usage = getUsage(restored).toBuilder()
+                .clearQuotaTimeUs()
+                .clearWrittenBytes()
+                .clearReadBytes()
+                .clearCpuTimeUs()
+                .clearSampleTimeMs()
+                .clearSampleSeriesPosition();
         if (!DatabaseImport.isOwnRestore(pending)) {
             return usage.clearReadCount()
                     .clearRewriteGrowthBytes()
@@ -116,7 +132,7 @@ public final class Usage {
         PolicyEntry policy = Policies.resolvePolicy(view, name);
         UsageDescriptor.Builder descriptor = UsageDescriptor.newBuilder()
                 .setMarkHorizon(Policies.findMarkHorizon(policy, database))
-                .setCommitCount(database.getVersion() - database.getFirstVersion() - usage.getInheritedCommitCount())
+                .setCommitCount(countCommits(database))
                 .setFirstUnsharedBlockId(Branches.findFirstUnsharedId(view, name, database))
                 .setReadCount(usage.getReadCount())
                 .setNextBlockId(PreparedCommits.getFirstUncommittedId(database))

@@ -204,8 +204,10 @@ public final class AdmissionQueue {
                 return;
             }
             long byteCount = work.runTurn(turn.task);
+            long elapsedNanos = environment.nanoTime() - startNanos;
+            work.recordTurn(elapsedNanos);
             if (turn.flow != null) {
-                chargeFlow(turn.flow, environment.nanoTime() - startNanos + NANOS_PER_BYTE * byteCount);
+                chargeFlow(turn.flow, elapsedNanos + NANOS_PER_BYTE * byteCount);
             }
         } finally {
             threadPressure.addBusyQueues(-1);

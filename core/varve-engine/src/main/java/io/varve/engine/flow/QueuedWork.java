@@ -58,6 +58,9 @@ public abstract class QueuedWork implements Executor {
         return null;
     }
 
+    /** Receives the duration of each turn, on the thread that ran it. */
+    protected void recordTurn(long elapsedNanos) {}
+
     protected boolean isExpired(long nowNanos) {
         return nowNanos - arrivalNanos >= timeoutNanos;
     }

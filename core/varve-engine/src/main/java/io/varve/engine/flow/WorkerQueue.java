@@ -15,6 +15,7 @@ public final class WorkerQueue {
     private final AdmissionQueue queue;
     private final OwnerLimit limit;
     private final int concurrency;
+    private final CpuMeter cpuMeter = new CpuMeter();
 
     public WorkerQueue(Environment environment) {
         // The other half of the processors remains for event loops, network threads and checkpoints.
@@ -23,6 +24,10 @@ public final class WorkerQueue {
         // A turn cannot always be short, so one thread remains for the other owners.
         limit = new OwnerLimit(() -> Math.max(1, concurrency - 1));
         queue = new AdmissionQueue(environment, environment.getBackgroundExecutor(), concurrency);
+    }
+
+    public CpuMeter getCpuMeter() {
+        return cpuMeter;
     }
 
     boolean hasIdleWorker() {
@@ -83,6 +88,11 @@ public final class WorkerQueue {
             protected @Nullable CompletableFuture<?> findBlocker() {
                 CompletableFuture<?> blocker = blockerFinder.get();
                 return blocker == null ? limit.findBlocker(owner) : blocker;
+            }
+
+            @Override
+            protected void recordTurn(long elapsedNanos) {
+                cpuMeter.recordTime(owner, elapsedNanos);
             }
 
             @Override

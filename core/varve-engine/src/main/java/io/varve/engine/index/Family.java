@@ -65,6 +65,8 @@ public enum Family {
     SHARED_BLOCKS(72, Access.RANGE),
     /** The policies of this shard's databases, and a copy of the policy of each name prefix. */
     POLICIES(60, Access.RESIDENT),
+    /** The usage counters of each database at earlier times. */
+    USAGE_SAMPLES(61, Access.RANGE),
     /** The key prefixes to sweep, by due time. */
     SWEEPS(12, Access.RANGE);
 

@@ -91,6 +91,13 @@ final class LeaderWork extends RequestWork {
         return completed.build();
     }
 
+    @Override
+    protected void recordTurn(long elapsedNanos) {
+        if (leader != null) {
+            leader.getActivityCounter().recordCpuTime(request.getDatabase(), elapsedNanos);
+        }
+    }
+
     boolean isStarted() {
         return leader != null;
     }

@@ -92,7 +92,10 @@ public final class Shard {
     public CompletableFuture<Response> executeAsLeader(Request request) {
         // Every keyed commit waits for this answer (R10). A position is published before the replies that need it.
         GetLogPosition read = request.getGetLogPosition();
-        if (request.hasGetLogPosition() && !read.getForUpload() && !read.getConfirmed()) {
+        if (request.hasGetLogPosition()
+                && !read.getForUpload()
+                && !read.getConfirmed()
+                && request.getInternal().getCpuTimeNsCount() == 0) {
             Leader leader = state.leader();
             if (leader != null) {
                 return CompletableFuture.completedFuture(Response.newBuilder()
@@ -387,6 +390,7 @@ public final class Shard {
         CompletableFuture<Void> result = new CompletableFuture<>();
         state = new LeadershipState.Releasing(leader, result);
         Epoch epoch = leader.getEpoch();
+        leader.getActivityCounter().saveBeforeHandover();
         epoch.release()
                 .thenCompose(ignored -> leaveZones(leader))
                 .thenRunAsync(() -> epoch.end("the shard is handed over"), eventLoop);

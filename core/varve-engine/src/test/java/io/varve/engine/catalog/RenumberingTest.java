@@ -25,9 +25,9 @@ class RenumberingTest {
                         .filter(field -> field.getType() == FieldDescriptor.Type.UINT64
                                 && new Renumbering(1, 1).getOffset(field) == 0)
                         .map(FieldDescriptor::getName))
-                .allMatch(
-                        Pattern.compile(".*_(bytes|count|position|ms)|(import|tag|update|writer)_id|depth|offset|value")
-                                .asMatchPredicate());
+                .allMatch(Pattern.compile(
+                                ".*_(bytes|count|position|ms|us)|(import|tag|update|writer)_id|depth|offset|value")
+                        .asMatchPredicate());
     }
 
     private static void collectTypes(Descriptor type, Set<Descriptor> types) {

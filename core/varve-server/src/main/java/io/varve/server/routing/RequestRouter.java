@@ -39,6 +39,7 @@ public final class RequestRouter {
     private final FrameConverter frameConverter;
     private final RowOperations rowOperations;
     private final StoreFailureReporter storeFailureReporter;
+    private final CpuReporter cpuReporter;
 
     public RequestRouter(
             List<ShardRoute> routes,
@@ -62,6 +63,8 @@ public final class RequestRouter {
         blockReader = new BlockReader(blockStore, blockCacheBytes, memoryPool);
         frameConverter = new FrameConverter(flowControl);
         rowOperations = new RowOperations(flowControl);
+        cpuReporter =
+                new CpuReporter(routes, leaderCaller, flowControl.workerQueue().getCpuMeter(), eventLoop);
     }
 
     /** Returns a future that never fails. */
@@ -91,6 +94,11 @@ public final class RequestRouter {
                             .build()
                     : completed;
         });
+    }
+
+    /** Sends the CPU time that this node has not reported yet to the leaders. */
+    public void reportCpuTimes() {
+        cpuReporter.reportTimes();
     }
 
     /** Returns whether no request is in progress. */
