@@ -1,6 +1,8 @@
 package io.varve.engine.stream;
 
+import com.google.protobuf.ByteString;
 import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.ZoneOpener;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ZoneOwner(long clusterId, long adoptionId, String token) {
     private static final String KEY = "owner";
-    private static final Pattern TEXT = Pattern.compile("cluster ([0-9a-f]{16}) adoption ([0-9a-f]{16})");
+    private static final Pattern TEXT =
+            Pattern.compile("cluster ([0-9a-f]{16}) adoption ([0-9a-f]{16})(?: checksum ([0-9a-f]{8}))?");
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration START_TIMEOUT = Duration.ofSeconds(2);
 
@@ -172,8 +175,7 @@ public record ZoneOwner(long clusterId, long adoptionId, String token) {
         if (previous != null && previous.adoptionId == adoptionId) {
             return CompletableFuture.completedFuture(true);
         }
-        ByteBuffer bytes = StandardCharsets.UTF_8.encode(
-                "cluster %016x adoption %016x".formatted(store.getClusterId(), adoptionId));
+        ByteBuffer bytes = StandardCharsets.UTF_8.encode(formatText(store.getClusterId(), adoptionId));
         CompletableFuture<Optional<String>> write = previous == null
                 ? zone.createObject(KEY, bytes, Priority.FOREGROUND)
                 : zone.swapObject(KEY, previous.token, bytes, Priority.FOREGROUND);
@@ -181,14 +183,24 @@ public record ZoneOwner(long clusterId, long adoptionId, String token) {
         return write.thenApply(Optional::isPresent);
     }
 
-    private static ZoneOwner decodeOwner(StoredObject object) {
+    /** Without the checksum, one bit that is inverted in transit would name another owner, and stop a starting node. */
+    static String formatText(long clusterId, long adoptionId) {
+        String ids = "cluster %016x adoption %016x".formatted(clusterId, adoptionId);
+        return "%s checksum %08x".formatted(ids, ObjectFormat.computeChecksum(ByteString.copyFromUtf8(ids)));
+    }
+
+    static ZoneOwner decodeOwner(StoredObject object) {
         Matcher text = TEXT.matcher(StandardCharsets.UTF_8.decode(object.bytes().duplicate()));
         if (!text.matches()) {
             throw new CorruptObjectException(KEY, "of a log store names no cluster; delete it");
         }
-        return new ZoneOwner(
+        ZoneOwner owner = new ZoneOwner(
                 HexFormat.fromHexDigitsToLong(text.group(1)),
                 HexFormat.fromHexDigitsToLong(text.group(2)),
                 object.token());
+        if (text.group(3) != null && !text.group().equals(formatText(owner.clusterId, owner.adoptionId))) {
+            throw new CorruptObjectException(KEY, "of a log store has a checksum mismatch");
+        }
+        return owner;
     }
 }
