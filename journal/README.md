@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Erasing expired values](erasure.md)
 - [Bounded repacking](bounded-repacking.md)
 - [Usage and policies](policies.md)
+- [Usage in a period](usage-periods.md)
 - [Online backup](backup.md)
 - [Moving a tenant, and refreshing a copy](tenant-moves.md)
 - [Tokens, TLS and HTTP](security.md)

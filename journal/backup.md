@@ -110,6 +110,30 @@ databases with 5 s of retention, while another database ran imports, deletes and
 With 256 shards and the latency of S3, a first backup of 93 MB took 60 s. It copies four shards at a time, so it waits for round trips
 and not for bandwidth. The effect on commit latency was not measured.
 
+## Reusing objects without reading them
+
+A later run read every reused object again, so that exit code 0 meant a whole backup. An incremental backup of 4.7 MB read 724 MB, and one of the fleet would read 900 TB.
+
+| Check of a reused object | Verdict |
+|---|---|
+| Its key is listed | It misses a truncated or replaced object |
+| One HEAD each | 225 million requests for the fleet. It stays for adapters whose listing has no token, such as `file://` |
+| Its size and token in the listing, against a fingerprint that the previous run recorded | Chosen. 8 bytes for each object. A mismatch costs a full read, so a store that changes its tokens only loses time |
+
+The fingerprint also covers what the source expects of the object, because two copies of a store can give one pack's key to different blocks.
+Bytes that change under an equal token are left to `backup verify`.
+
+The table has the MB that three successive runs read from both stores, each after 5 MB of changes to a database of 10 GB. Each commit had one block of random bytes and a random idempotency key.
+A wrapper counted the bytes of each read on `file://` stores.
+
+| Blocks | Backup of the cluster | Backup of the database | Then `restore --update` |
+|---|---|---|---|
+| 23,810 of 420 KB | 12, 16, 7 | 24, 39, 26 | 9, 14, 12 |
+| 152,588 of 64 KiB | 25, 18, 13 | **93, 83, 87** | 25, 19, 19 |
+
+So the target of 50 MB is missed for one database with that many commits. Its pages are found by a scan of its index entries, about 0.5 KB for each keyed commit: block, manifest, key and ledger entry.
+Unchanged pages of manifests could be skipped by version, but that saves only about a quarter. Random keys and removals can change any page of the other families.
+
 ## 256 shards
 
 | Cost | Change | Single runs on a busy machine |

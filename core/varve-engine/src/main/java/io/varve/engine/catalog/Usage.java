@@ -91,8 +91,7 @@ public final class Usage {
                 .clearWrittenBytes()
                 .clearReadBytes()
                 .clearCpuTimeUs()
-                .clearSampleTimeMs()
-                .clearSampleSeriesPosition();
+                .clearSampleMinute();
         if (!DatabaseImport.isOwnRestore(pending)) {
             return usage.clearReadCount()
                     .clearRewriteGrowthBytes()

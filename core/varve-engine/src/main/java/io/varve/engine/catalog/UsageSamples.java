@@ -14,6 +14,7 @@ import io.varve.protocol.UsageResolution;
 import io.varve.protocol.v1.Activity;
 import io.varve.protocol.v1.UsageDescriptor;
 import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +34,17 @@ public final class UsageSamples {
     /** Call this in each decision that changes a counter of {@code name}, with its new entry {@code database}. */
     static void sampleIfDue(Decision decision, String name, DatabaseEntry.Builder database) {
         long nowMillis = decision.getWallTime().millis();
-        long lastMillis = database.getUsage().getSampleTimeMs();
+        long lastMillis = TimeUnit.MINUTES.toMillis(database.getUsage().getSampleMinute());
         // A leader whose clock is slightly behind must not replace a sample. One from a clock far ahead must not stop
         // them.
         boolean isReset = lastMillis - nowMillis > WallTime.MAX_SKEW.toMillis();
         if (!isReset && UsageResolution.MINUTE.getPeriod(nowMillis) <= UsageResolution.MINUTE.getPeriod(lastMillis)) {
             return;
         }
-        UsageEntry.Builder usage = Usage.getUsage(database.build()).toBuilder().setSampleTimeMs(nowMillis);
-        if (usage.getSampleSeriesPosition() == 0) {
-            usage.setSampleSeriesPosition(decision.getLogPosition());
-        }
+
         DatabaseEntry previous = Databases.findEntry(decision.getView(), name);
         UsageSample sample = UsageSample.newBuilder()
-                .setSeriesPosition(usage.getSampleSeriesPosition())
+                .setFirstVersion(database.getFirstVersion())
                 .setTimeMs(nowMillis)
                 .setTotals(getTotals(previous == null || previous.getDropped() ? database.build() : previous))
                 .build();
@@ -56,12 +54,13 @@ public final class UsageSamples {
                 SAMPLES.put(decision.getBatch(), encodeKey(name, resolution, resolution.getSlot(period)), sample);
             }
         }
-        database.setUsage(usage);
+        database.setUsage(Usage.getUsage(database.build()).toBuilder()
+                .setSampleMinute(UsageResolution.MINUTE.getPeriod(nowMillis)));
     }
 
     /** Returns the activity of {@code database} since {@code startMillis}, rounded down to the finest resolution that reaches back to it. */
     static Activity.Builder describeActivity(IndexView view, String name, DatabaseEntry database, long startMillis) {
-        UsageSample first = findFirstSample(view, name, database.getUsage(), startMillis);
+        UsageSample first = findFirstSample(view, name, database, startMillis);
         if (first == null) {
             return Activity.newBuilder();
         }
@@ -87,9 +86,10 @@ public final class UsageSamples {
     }
 
     private static @Nullable UsageSample findFirstSample(
-            IndexView view, String name, UsageEntry usage, long startMillis) {
-        UsageResolution resolution = UsageResolution.selectFinest(startMillis, usage.getSampleTimeMs(), 1);
-        long lastPeriod = resolution.getPeriod(usage.getSampleTimeMs());
+            IndexView view, String name, DatabaseEntry database, long startMillis) {
+        long lastMillis = TimeUnit.MINUTES.toMillis(database.getUsage().getSampleMinute());
+        UsageResolution resolution = UsageResolution.selectFinest(startMillis, lastMillis, 1);
+        long lastPeriod = resolution.getPeriod(lastMillis);
         long firstPeriod = Math.max(resolution.getPeriod(startMillis), lastPeriod - resolution.getSlotCount() + 1);
         // The slots from the first period to the last wrap around at most once.
         for (long period = firstPeriod; period <= lastPeriod; ) {
@@ -100,7 +100,7 @@ public final class UsageSamples {
             while (samples.hasNext()) {
                 UsageSample sample = samples.next();
                 long samplePeriod = resolution.getPeriod(sample.getTimeMs());
-                if (sample.getSeriesPosition() == usage.getSampleSeriesPosition()
+                if (sample.getFirstVersion() == database.getFirstVersion()
                         && samplePeriod >= firstPeriod
                         && samplePeriod <= lastPeriod) {
                     return sample;
