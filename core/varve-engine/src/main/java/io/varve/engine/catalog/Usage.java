@@ -30,13 +30,14 @@ public final class Usage {
     public static void addActivity(Decision decision, String name, ActivityRecord counts) {
         DatabaseEntry stored = Databases.getDatabase(decision.getView(), name);
         UsageEntry usage = getUsage(stored);
-        DatabaseEntry.Builder database = stored.toBuilder()
-                .setUsage(usage.toBuilder()
+        putActivity(
+                decision,
+                name,
+                stored,
+                usage.toBuilder()
                         .setReadCount(usage.getReadCount() + counts.getReadCount())
                         .setReadBytes(usage.getReadBytes() + counts.getReadBytes())
                         .setCpuTimeUs(usage.getCpuTimeUs() + counts.getCpuTimeUs()));
-        UsageSamples.sampleIfDue(decision, name, database);
-        putUsage(decision, name, stored, database.getUsageBuilder());
     }
 
     static long countCommits(DatabaseEntry database) {
@@ -88,6 +89,7 @@ public final class Usage {
     static UsageEntry.Builder importUsage(DatabaseEntry restored, PendingImport pending) {
         UsageEntry.Builder usage = getUsage(restored).toBuilder()
                 .clearQuotaTimeUs()
+                .clearBranchCommitCount()
                 .clearWrittenBytes()
                 .clearReadBytes()
                 .clearCpuTimeUs()
@@ -143,15 +145,21 @@ public final class Usage {
         return descriptor.build();
     }
 
-    /** Charges a commit of the branch {@code name} to the rate quota of its parent. */
-    static void chargeParent(Decision decision, String name, Quotas quotas) {
-        if (quotas.policy().hasMaxCommitRate()) {
-            String parentName = BranchNames.getDatabase(name);
-            DatabaseEntry parent = Databases.getDatabase(decision.getView(), parentName);
-            UsageEntry.Builder usage = getUsage(parent).toBuilder();
-            quotas.chargeCommit(usage, decision.getLeaseTimeMillis());
-            putUsage(decision, parentName, parent, usage);
-        }
+    /** Charges a commit of the branch {@code name} to the rate quota and the activity of its parent. */
+    static void chargeParent(Decision decision, String name, Quotas quotas, long writtenBytes) {
+        String parentName = BranchNames.getDatabase(name);
+        DatabaseEntry parent = Databases.getDatabase(decision.getView(), parentName);
+        UsageEntry.Builder usage = getUsage(parent).toBuilder();
+        quotas.chargeCommit(usage, decision.getLeaseTimeMillis());
+        usage.setBranchCommitCount(usage.getBranchCommitCount() + 1)
+                .setWrittenBytes(usage.getWrittenBytes() + writtenBytes);
+        putActivity(decision, parentName, parent, usage);
+    }
+
+    private static void putActivity(Decision decision, String name, DatabaseEntry stored, UsageEntry.Builder usage) {
+        DatabaseEntry.Builder database = stored.toBuilder().setUsage(usage);
+        UsageSamples.sampleIfDue(decision, name, database);
+        putUsage(decision, name, stored, database.getUsageBuilder());
     }
 
     /** Returns whether a version before the latest is retained, or waits for its release. */

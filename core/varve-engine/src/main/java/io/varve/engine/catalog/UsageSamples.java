@@ -38,7 +38,10 @@ public final class UsageSamples {
         // A leader whose clock is slightly behind must not replace a sample. One from a clock far ahead must not stop
         // them.
         boolean isReset = lastMillis - nowMillis > WallTime.MAX_SKEW.toMillis();
-        if (!isReset && UsageResolution.MINUTE.getPeriod(nowMillis) <= UsageResolution.MINUTE.getPeriod(lastMillis)) {
+        boolean isNewMinute =
+                UsageResolution.MINUTE.getPeriod(nowMillis) > UsageResolution.MINUTE.getPeriod(lastMillis);
+        // The activity of a branch counts for its parent.
+        if (!(isNewMinute || isReset) || database.hasFork()) {
             return;
         }
 
@@ -114,7 +117,7 @@ public final class UsageSamples {
     private static ActivityRecord getTotals(DatabaseEntry database) {
         UsageEntry usage = database.getUsage();
         return ActivityRecord.newBuilder()
-                .setCommitCount(Usage.countCommits(database))
+                .setCommitCount(Usage.countCommits(database) + usage.getBranchCommitCount())
                 .setWrittenBytes(usage.getWrittenBytes())
                 .setReadCount(usage.getReadCount())
                 .setReadBytes(usage.getReadBytes())

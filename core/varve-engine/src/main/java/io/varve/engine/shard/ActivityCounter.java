@@ -6,6 +6,7 @@ import io.varve.engine.catalog.Usage;
 import io.varve.engine.catalog.UsageSamples;
 import io.varve.engine.format.ActivityRecord;
 import io.varve.engine.state.Decision;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.DatabaseDescriptor;
@@ -107,7 +108,7 @@ final class ActivityCounter {
             isSaveScheduled = true;
             getEventLoop().schedule(SAVE_DELAY_NANOS, this::saveAllCounts);
         }
-        return unsavedCounts.computeIfAbsent(name, unused -> new Counts());
+        return unsavedCounts.computeIfAbsent(BranchNames.getDatabase(name), unused -> new Counts());
     }
 
     private void saveAllCounts() {

@@ -3,11 +3,14 @@ package io.varve.engine.shard;
 import static io.varve.engine.shard.ShardFixture.DATABASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.UsageResolution;
 import io.varve.protocol.v1.Activity;
+import io.varve.protocol.v1.CreateBranch;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.GetUsage;
 import io.varve.protocol.v1.InternalContext;
+import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Response;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
@@ -124,6 +127,32 @@ class ActivityTest {
         assertThat(before.getCommitCount()).isEqualTo(2);
         assertThat(getActivity(target, DATABASE, 0).getCommitCount()).isOne();
         assertThat(getActivity(target, DATABASE, 0).getWrittenBytes()).isEqualTo(before.getWrittenBytes() / 2);
+    }
+
+    @Test
+    void branchIsBilledToItsParent() {
+        String branch = BranchNames.joinName(DATABASE, "trial");
+        cluster.commit(cluster.newCommit("one"));
+        long blockBytes = getActivity(cluster, DATABASE, 0).getWrittenBytes();
+        environment.runFor(Duration.ofMinutes(2));
+        long startMillis = environment.currentTimeMillis();
+        cluster.commit(cluster.newRequest(branch).setCreateBranch(CreateBranch.getDefaultInstance()));
+        long version =
+                cluster.commit(cluster.newCommit("two").setDatabase(branch)).getVersion();
+        cluster.execute(cluster.newRequest(branch)
+                .setReadBlock(ReadBlock.newBuilder()
+                        .setTable(ShardFixture.TABLE)
+                        .setVersion(version)
+                        .setBlockId(1)));
+        cluster.dropDatabase(branch);
+
+        assertThat(getActivity(cluster, DATABASE, startMillis))
+                .isEqualTo(Activity.newBuilder()
+                        .setCommitCount(1)
+                        .setWrittenBytes(blockBytes)
+                        .setReadCount(1)
+                        .setReadBytes(blockBytes)
+                        .build());
     }
 
     private static Activity getActivity(TenantCluster cluster, String name, long startMillis) {

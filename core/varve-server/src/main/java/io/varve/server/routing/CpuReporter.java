@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.varve.engine.flow.CpuMeter;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.EventLoop;
@@ -41,7 +42,8 @@ final class CpuReporter {
 
     private void sendReport(ShardRoute route, Map<String, Long> nanosByName) {
         Request report = Request.newBuilder()
-                .setDatabase(nanosByName.keySet().iterator().next())
+                .setDatabase(
+                        BranchNames.getDatabase(nanosByName.keySet().iterator().next()))
                 .setGetLogPosition(GetLogPosition.getDefaultInstance())
                 .setInternal(InternalContext.newBuilder().putAllCpuTimeNs(nanosByName))
                 .build();
@@ -55,7 +57,7 @@ final class CpuReporter {
     /** The other owners are tokens, and names from invalid requests. */
     private static boolean isDatabaseName(String owner) {
         try {
-            RequestValidator.validateName("Database name", owner);
+            RequestValidator.validateName("Database name", BranchNames.getDatabase(owner));
             return true;
         } catch (IllegalArgumentException e) {
             return false;
