@@ -24,3 +24,7 @@ The newest calls of a backlog now get an eighth of its permits instead of a quar
 **Tests.** `OverloadTest`, `ManySeedsTest`, `LatencyWindowTest` and `CongestionDetectorTest`.
 
 **Cost.** For 30 s after large writes were slow, one slow write of 16 KiB or more waits for key rotation or its stall timeout. A recent commit then uses twice its bytes of the link. Nothing was measured on real processes.
+
+**Later.** The counters of [usage in a period](../usage-periods.md) added a few bytes to each commit, and seed 1 then had a commit of 214 ms behind the first checkpoint's index file, where it had been 183 ms.
+A quiet shard now postpones its checkpoint while the link counts as saturated, which removes that cause. It does not measurably lower the share of seeds that miss a limit:
+of 120, 7 missed one without the counters, 14 with them, and 11 with both changes. About half of the 11 miss the goodput.

@@ -193,10 +193,15 @@ final class Checkpointer implements Sweeper.Checkpoints {
         boolean isBusy = index.getMemoryTableBytes() >= BUSY_BYTES
                 || root.hasClosedZonalExtent()
                 || epoch.getWriter().countRetainedSlots() >= intervalFactor * MAX_RETAINED_SLOT_COUNT;
+        // A short log can wait, and the index file would delay the commits on a saturated link.
+        boolean isIntervalOver = isBusy
+                ? elapsedNanos >= intervalNanos
+                : elapsedNanos >= intervalNanos * intervalFactor * QUIET_INTERVAL_FACTOR
+                        && !epoch.getWriter().isLinkSaturated();
         return index.getMemoryTableBytes() >= TRIGGER_BYTES
                 || memoryBacklog >= TRIGGER_BACKLOG
                 || pressure.isNodeAboveWatermark()
-                || elapsedNanos >= intervalNanos * (isBusy ? 1 : intervalFactor * QUIET_INTERVAL_FACTOR);
+                || isIntervalOver;
     }
 
     private CompletableFuture<Void> publishCheckpoint(long position, long slot) {
