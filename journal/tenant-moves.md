@@ -52,6 +52,7 @@ A backup is final if its snapshot has the policy `read_only`. Policy and version
 
 The last update could make the copy writable by itself, which saves a command. But the same command with the wrong endpoint, or on a backup of an archived tenant, would then create a second writable
 database. So an update always leaves a copy read-only, and only `--read-write` depends on the final version.
+An independent test then repeated the last update after `--read-write`. It made the live tenant read-only again, and deleted its new tags. So a writable database is updated only if a plain restore made it.
 
 Two limits remain. The source cannot know that its tenant lives elsewhere, so its refusal speaks only of its own cluster. And the last rule needs `run_start`, which the libraries send: a keyed HTTP request
 without it that is delayed through a whole move can still commit after a resolve in the other cluster. It never applies twice.

@@ -133,6 +133,17 @@ class BackupCommandTest {
                             .assertExitCode(1)
                             .stderr())
                     .contains("on all databases");
+            client.createDatabase("acme");
+            assertThat(CommandResult.runCommand(
+                                    update.stream()
+                                            .filter(option -> !option.startsWith("--as"))
+                                            .toList(),
+                                    adminOption,
+                                    "--output=json")
+                            .parseJson(1)
+                            .get("error")
+                            .asText())
+                    .isEqualTo("update_refused");
             CommandResult.runCommand(update, adminOption).assertExitCode(0);
             Database staging = client.getDatabase("staging");
             staging.newCommit().addBlock("events", new byte[] {8}).commit();

@@ -9,6 +9,7 @@ import io.varve.cli.command.ClusterOptions;
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.command.Subcommand;
 import io.varve.cli.output.Fields;
+import io.varve.client.RejectedException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.engine.backup.Backup;
@@ -66,13 +67,18 @@ public final class BackupCommand {
                             EVENT_LOOP_COUNT,
                             Runtime.getRuntime().availableProcessors())) {
                 BackupProgress progress = new BackupProgress(progressBar::addBytes);
-                return getInvocation()
-                        .awaitChange(() -> transfer.apply(environment, progress), progress::mayHaveEffect);
-            } catch (CompletionException e) {
-                // An uncertain outcome keeps its exit code.
-                Throwables.throwIfInstanceOf(Futures.unwrapCause(e), UncertainOutcomeException.class);
-                throw new IllegalStateException(
-                        label + " did not complete: " + Futures.unwrapCause(e).getMessage(), e);
+                try {
+                    return getInvocation()
+                            .awaitChange(() -> transfer.apply(environment, progress), progress::mayHaveEffect);
+                } catch (CompletionException e) {
+                    // An uncertain outcome keeps its exit code, and a refusal of the whole command its error code.
+                    Throwable cause = Futures.unwrapCause(e);
+                    Throwables.throwIfInstanceOf(cause, UncertainOutcomeException.class);
+                    if (!progress.mayHaveEffect()) {
+                        Throwables.throwIfInstanceOf(cause, RejectedException.class);
+                    }
+                    throw new IllegalStateException(label + " did not complete: " + cause.getMessage(), e);
+                }
             }
         }
 

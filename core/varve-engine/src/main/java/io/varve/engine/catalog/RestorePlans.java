@@ -51,6 +51,11 @@ public final class RestorePlans {
         if (isInHistory && stored.getDropped()) {
             return plan.build();
         }
+        if (isInHistory && firstPage.getSourceDatabase().isEmpty() && isInUse(view, name, stored)) {
+            throw newRefusal(
+                    "Database '%s' is writable in this cluster, and an update would replace its tags and its policy. If it is to become a copy, make it read-only first"
+                            .formatted(name));
+        }
         if (isInHistory && Retention.getHorizon(source) <= stored.getVersion()) {
             return plan.setAction(RestorePlan.Action.UPDATE).build();
         }
@@ -65,6 +70,12 @@ public final class RestorePlans {
                 : newRefusal(
                         "Version %d of database '%s' is not in the history of the backup, which ends at version %d. Either the backup is older, or that version was committed here and not in the source; use a newer backup, or restore under a new name"
                                 .formatted(target.getVersion(), name, source.getVersion()));
+    }
+
+    /** Returns whether {@code stored} is writable, and was created here or has been moved here. A plain restore is writable by default. */
+    private static boolean isInUse(IndexView view, String name, DatabaseEntry stored) {
+        return (stored.getOriginsCount() == 0 || stored.hasUpdateTimeUs())
+                && !ReadOnly.refusesCommits(Policies.resolvePolicy(view, name), stored);
     }
 
     /** Returns whether {@code stored} was restored under another name from a database with the name that {@code page} has. */

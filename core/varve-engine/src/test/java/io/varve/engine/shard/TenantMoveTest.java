@@ -248,6 +248,27 @@ class TenantMoveTest {
     }
 
     @Test
+    void repeatedLastUpdateLeavesTheMovedTenantAlone() {
+        move(first, second);
+        second.commit(newTag(second, "mine", 1));
+
+        assertUpdateRefused(second, first.createBackup(), "is writable in this cluster");
+
+        second.commit(second.newJob("two"));
+    }
+
+    @Test
+    void plainCopyCanBeUpdated() {
+        second.restoreDatabase(first.createBackup(), DATABASE);
+        first.commit(first.newCommit("two"));
+
+        second.updateDatabase(first.createBackup(), DATABASE);
+
+        assertThat(second.readLatest(DATABASE)).containsExactly("one", "two");
+        assertFailure(second.execute(second.newCommit("three")), FailureCode.UNFINISHED_RESTORE);
+    }
+
+    @Test
     void interruptedUpdateRefusesAnotherContinuationOfItsBase() {
         TenantCluster third = new TenantCluster(3, ClusterBackupTest.OPTIONS);
         second.updateDatabase(first.createBackup(), DATABASE);
