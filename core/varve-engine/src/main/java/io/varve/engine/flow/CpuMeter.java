@@ -1,5 +1,6 @@
 package io.varve.engine.flow;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +32,7 @@ public final class CpuMeter {
     public Map<String, Long> takeTimes() {
         hasNotified.set(false);
         Map<String, Long> times = new TreeMap<>();
-        for (String owner : nanosByOwner.keySet()) {
+        for (String owner : List.copyOf(nanosByOwner.keySet())) {
             Long nanos = nanosByOwner.remove(owner);
             if (nanos != null) {
                 times.put(owner, nanos);

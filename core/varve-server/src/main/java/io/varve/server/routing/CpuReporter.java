@@ -1,5 +1,7 @@
 package io.varve.server.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -37,7 +39,8 @@ final class CpuReporter {
         Multimaps.index(nanosByName.keySet(), name -> Requests.getShard(name, routes.size()))
                 .asMap()
                 .forEach((shard, names) -> Iterables.partition(names, MAX_REPORT_DATABASE_COUNT)
-                        .forEach(part -> sendReport(routes.get(shard), Maps.toMap(part, nanosByName::get))));
+                        .forEach(part -> sendReport(
+                                routes.get(shard), Maps.toMap(part, name -> requireNonNull(nanosByName.get(name))))));
     }
 
     private void sendReport(ShardRoute route, Map<String, Long> nanosByName) {
