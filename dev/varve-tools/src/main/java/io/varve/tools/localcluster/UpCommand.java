@@ -40,7 +40,7 @@ public final class UpCommand extends Subcommand {
             names = "--base-port",
             paramLabel = "PORT",
             description =
-                    "Node i, from 0, listens on PORT + i and the simulator on PORT - 1. Default: ${DEFAULT-VALUE}.")
+                    "Node i, from 0, listens on PORT + i, and for HTTP on PORT + i + 1000. The simulator listens on PORT - 1. Default: ${DEFAULT-VALUE}.")
     private int basePort = 7400;
 
     @Option(
