@@ -37,6 +37,48 @@ The steps at 40,000 commits/s, in ms after the signal, with the range of the thr
 - **One standby was not current,** in one of nine outages. It replayed the log for 620 ms. The cause is unknown.
 - **After SIGSTOP, one worker gets its first reply 110-240 ms after the shard's first.** The re-sent backlog and a collection pause of 40 ms fall into that time. It was not traced further.
 
+## Credits and later probes are no regression
+
+`bench failover --warmup 20s --duration 30s` ran alternately on 03cb2e72 and 5cb62e0a, which has credits and later probes. The medians do not differ beyond the ranges.
+
+| Three runs, ms | SIGTERM | SIGKILL | SIGSTOP | p99 of the run |
+|---|---|---|---|---|
+| 03cb2e72 | 252, 196, 150 | 729, 626, 886 | 982, 729, 785 | 370, 311, 433 |
+| 5cb62e0a | 208, 212, 168 | 1,312, 593, 510 | 838, 726, 713 | 663, 286, 266 |
+
+## A second trace
+
+The same command then ran alternately on 816b7347, which has [the changes for the slowest failovers](failover-tail.md), and on its parent. Both builds logged each step and each thread's CPU time.
+No run had a violation. The host withheld 9 to 229 CPU seconds of a run.
+
+| Three runs, ms | SIGTERM | SIGKILL | SIGSTOP | Slowest commit after SIGKILL | After SIGSTOP | p99 of the run |
+|---|---|---|---|---|---|---|
+| Parent | 163, 181, 169 | 1,019, 605, 921 | 882, 723, 743 | 1,471, 702, 1,233 | 1,380, 911, 817 | 511, 272, 587 |
+| 816b7347 | 123, 143, 172 | 821, 821, 928 | 787, 695, 703 | 967, 1,056, 1,115 | 937, 809, 790 | 437, 420, 457 |
+| Target | 220 | 450 | 750 | | | About 140 |
+
+**These runs show no gain beyond their noise, and SIGKILL still misses its target by a factor of two.** None had a standby without the log, so they did not meet the case that was fixed.
+After SIGSTOP, clients now re-send to the median shard after 384 to 414 ms, instead of 530 to 628.
+
+| Step of the median shard on 816b7347, ms after the signal | SIGKILL | Its roofline | SIGSTOP |
+|---|---|---|---|
+| The sockets close | 116-121 | 120 | |
+| The verdict | 152-158 | 122 | 321-377 |
+| The takeover starts | 170-201 | 122 | 337-394 |
+| The revision record is read | 260-308 | | 361-421 |
+| The stream's end is published | 398-483 | 210 | 441-515 |
+| The first commit is decided | 486-556 | 210 | 489-577 |
+| It is answered | 702-727 | 250 | 568-707 |
+
+The roofline is the closing of the sockets, a seal of 55 ms and two writes. Three things stand in the way:
+
+1. **One survivor takes all shards,** because the other node restarted 7 s earlier and is no standby yet. It got 128 and 134 shards in two runs, and 58 in the third. After SIGSTOP, two survivors take about 40 each.
+2. **Its takeovers saturate the adapter's threads.** Their CPU time rises from 0.4 to 2 cores for 300 ms, so the end takes 230 to 310 ms from the start of the takeover, against about 110 after SIGSTOP.
+   A run at a low rate counted about 1,300 additional requests and 520 new connections for 123 shards: each shard has two copies of a read, three of each of two writes, and their read-backs.
+3. **The backlog is decided before the first answers leave.** The event loops use 5 to 6 cores for 200 ms, and the first answer takes 170 to 220 ms instead of 45. All shards share one stream, so it waits for the others' segments.
+
+The optimizing compiler uses two to three cores meanwhile. Not tried: fewer copies while many shards are taken over, connections that are opened in advance, and a first segment that holds only one commit of each shard.
+
 ## A node that is short of CPU time
 
 `ControlCostTest.crashCostsOneReadOfTheStream` has eight nodes at about 75% of their CPU time. The survivor that gets the busiest shards is saturated for a second, so all its other work delays commits.

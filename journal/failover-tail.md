@@ -12,6 +12,8 @@ That experiment has 3 nodes, 256 shards and 1,500 commits/s. A node is stopped a
 | Before | 201 | 433 | 733 | 9 |
 | With the first two changes below | 196 | 261 | 308 | 0 |
 
+At full load, three alternating runs [showed no gain](failover-at-full-load.md#a-second-trace), because CPU time decided those.
+
 ## Causes
 
 Each change has a test that fails without it.
