@@ -72,8 +72,8 @@ After SIGSTOP, clients now re-send to the median shard after 384 to 414 ms, inst
 
 The roofline is the closing of the sockets, a seal of 55 ms and two writes. Three things stand in the way:
 
-1. **One survivor takes all shards,** because the other node restarted 7 s earlier and is no standby yet. It got 128 and 134 shards in two runs, and 58 in the third. After SIGSTOP, two survivors take about 40 each.
-2. **Its takeovers saturate the adapter's threads.** Their CPU time rises from 0.4 to 2 cores for 300 ms, so the end takes 230 to 310 ms from the start of the takeover, against about 110 after SIGSTOP.
+1. **One survivor takes all shards,** probably because the other node restarted 7 s earlier and is no standby yet. It got 128 and 134 shards in two runs, and 58 in the third. After SIGSTOP, two survivors take about 40 each.
+2. **Its takeovers saturate the adapter's threads.** Their CPU time rises from 0.4 to 2 cores for 300 ms, so the end takes 200 to 310 ms from the start of the takeover, against about 110 after SIGSTOP.
    A run at a low rate counted about 1,300 additional requests and 520 new connections for 123 shards: each shard has two copies of a read, three of each of two writes, and their read-backs.
 3. **The backlog is decided before the first answers leave.** The event loops use 5 to 6 cores for 200 ms, and the first answer takes 170 to 220 ms instead of 45. All shards share one stream, so it waits for the others' segments.
 
