@@ -127,6 +127,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Keeping the store simulator out of the measurements](store-simulator.md)
 - [Measuring peers fairly](peers.md)
 - [The figures of release 0.1.0](release-0.1.0-figures.md)
+- [The figures of releases 0.2.0 to 0.4.0](earlier-releases-figures.md)
 - [Benchmarks with blocks of the real size](real-size-benchmarks.md)
 - [A benchmark for many machines](many-machines.md)
 

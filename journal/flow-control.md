@@ -12,7 +12,7 @@ beside 300 commits/s of 50 other databases; they are indications only:
 | 63 MiB of empty changes, without permission | Denied after 15 s; neighbors waited up to 2.2 s | Parsed on a network thread before authorization |
 | A truncation of 1,000 tables with 256 KiB of metadata | No answer in 20 s; neighbors were shed | 256 MiB were read and copied in one decision |
 
-[Flow control](../core/varve-server/README.md#overload) describes the result, and [performance](../docs/performance.md#tenant-isolation) has its figures.
+[Flow control](../core/varve-server/README.md#overload) describes the result, and [another entry](earlier-releases-figures.md#tenant-isolation) has its figures.
 
 ## What was replaced
 

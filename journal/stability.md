@@ -63,7 +63,7 @@ The planner was shipped for the starved node. At 40,000 commits/s the machines a
 the planner evicted a restarted, overloaded node because it had been an outlier for longest, and then had no room to evict the starved one. It now
 evicts the node with the highest delay. Two runs at that rate with a crash, a failing log and a starved node then had no failure, and slowest commits of 5.6 and 2.4 s.
 
-[Performance](../docs/performance.md#several-machines) has five runs of the final placement; the last change to the client's window came after them.
+[Another entry](earlier-releases-figures.md#several-machines) has five runs of the final placement; the last change to the client's window came after them.
 A starved node is sometimes evicted late, probably because any other overloaded node blocks an eviction. One of those runs had two needless evictions:
 of a node that had just started, before the load, and of one of the four starved nodes, as having lost the store.
 

@@ -41,7 +41,7 @@ So the listing, the revision record and the majority rule add no round trip. R30
 ## At 40,000 commits a second
 
 A [second stall](bug-pack-rebuilds-stall-commits.md) of 7 to 12 s had another cause, and is fixed. The takeover's own stall was then 1.5 to 1.6 s, against 1.2 to 1.5 s on 0.3.0.
-[Waiting for a complete listing](bug-failover-missed-later-segment.md) has since lengthened it: [performance](../../docs/performance.md#one-machine) has the figures.
+[Waiting for a complete listing](bug-failover-missed-later-segment.md) has since lengthened it: [the earlier releases](../earlier-releases-figures.md#one-machine) have the figures.
 
 ## Test
 
@@ -61,4 +61,4 @@ The failing log is not the cause. These runs were on an idle machine with 32 cor
 The stall ended after 2.5 s in all six. In the sequence, single intervals of 100 ms then had a p99 of up to 430 ms at an unchanged median, and the benchmark's threshold is 229 ms.
 The runs of the event alone have such peaks, of up to 300 ms, from 17 s to their end at 22 s: that is when the evicted node regains its shards, one move at a time. The next event starts at 22 s, so the peaks
 are probably the remaining moves after `slow_store`. The moves were not logged, and under a light load in virtual time they were over before the next event.
-A [handover](../../docs/performance.md#one-machine) takes longer than in 0.3.0, which crosses that threshold more often. Nothing was changed.
+A [handover](../earlier-releases-figures.md#one-machine) takes longer than in 0.3.0, which crosses that threshold more often. Nothing was changed.
