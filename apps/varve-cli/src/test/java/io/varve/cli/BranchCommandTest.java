@@ -2,16 +2,22 @@ package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.client.Database;
+import io.varve.client.VarveClient;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.localcluster.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code varve branch}, and {@code --branch} in the other commands. */
 class BranchCommandTest extends TableCommandTestBase {
+    private static final int APPEND_COUNT = 40;
     private static final String BRANCH = "--branch=staging";
     private static final String ROWS = "SELECT id, name FROM t ORDER BY id";
 
@@ -193,6 +199,87 @@ class BranchCommandTest extends TableCommandTestBase {
         runJson("branch", "publish", database, "staging").assertExitCode(0);
     }
 
+    @Tag("slow")
+    @Test
+    void automaticCompactionLeavesSharedBlocksSoThatThePublicationSucceeds() throws IOException {
+        appendRows(10, "--message=shared");
+        createBranch();
+        runJson("delete", database, "t", "--where=id = 1", BRANCH).assertExitCode(0);
+        appendRows(100, "--message=own");
+        appendRows(200, BRANCH);
+        runJson("policy", "set", database, "--compact=auto").assertExitCode(0);
+        try (VarveClient client = connectClient()) {
+            Database parent = client.getDatabase(database);
+            Polling.waitUntil(
+                    "the compaction of both sides",
+                    Duration.ofMinutes(1),
+                    () -> Stream.of(parent, parent.getBranch("staging"))
+                            .allMatch(side -> side.listHistory().stream()
+                                    .anyMatch(version -> version.message().equals("Compact by policy"))));
+        }
+
+        runJson("branch", "publish", database, "staging").assertExitCode(0);
+        assertThat(queryRows("SELECT count(*), min(id) FROM t")).isEqualTo("[[" + (3 * APPEND_COUNT + 2) + ",2]]");
+    }
+
+    @Test
+    void readOnlyDatabaseTakesNoBranchAndNoPublication() throws IOException {
+        createBranch();
+        runJson("delete", database, "t", "--where=id = 1", BRANCH).assertExitCode(0);
+        runJson("policy", "set", database, "--read-only").assertExitCode(0);
+
+        assertThat(List.of(
+                        runJson("branch", "publish", database, "staging"),
+                        runJson("branch", "create", database, "other"),
+                        runJson("delete", database, "t", "--where=id = 2", BRANCH)))
+                .allSatisfy(
+                        result -> assertThat(result.assertExitCode(1).stderr()).contains("read-only"));
+    }
+
+    @Test
+    void copyWithABranchIsNotUpdated() throws IOException {
+        importInitialRows("--message=initial").assertExitCode(0);
+        String backup = directory.resolve("backup").toUri().toString();
+        String copy = database + "-copy";
+        CommandResult.runCommand(List.of(), "backup", "create", database, "--store", storeUri, "--to", backup)
+                .assertExitCode(0);
+        runJson("backup", "restore", "--from", backup, "--as", copy).assertExitCode(0);
+        runJson("branch", "create", copy, "staging").assertExitCode(0);
+        runJson("delete", database, "t", "--where=id = 1").assertExitCode(0);
+        CommandResult.runCommand(List.of(), "backup", "create", database, "--store", storeUri, "--to", backup)
+                .assertExitCode(0);
+
+        assertThat(runJson("backup", "restore", "--from", backup, "--as", copy, "--update")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("[staging]");
+        database = copy;
+        assertThat(queryRows(ROWS, BRANCH)).isEqualTo("[[1,'a'],[2,'b'],[3,'c']]");
+    }
+
+    @Test
+    void tableRestoreUndoesAPublicationAndRefusesAnOlderFork() throws IOException {
+        createBranch();
+        importText("t", "next.csv", "id,name\n4,d\n", BRANCH).assertExitCode(0);
+        runJson("branch", "publish", database, "staging").assertExitCode(0);
+        runJson("branch", "create", database, "later").assertExitCode(0);
+        importText("t", "next.csv", "id,name\n5,e\n", "--branch=later").assertExitCode(0);
+        runJson("restore", database, "--table=t", "--at-version=1").assertExitCode(0);
+
+        assertThat(runJson("branch", "publish", database, "staging")
+                        .parseJson(0)
+                        .get("undone")
+                        .asBoolean())
+                .isTrue();
+        assertThat(runJson("branch", "publish", database, "later")
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("restored");
+        assertThat(queryRows("SELECT list(id ORDER BY id) FROM t")).isEqualTo("[[[1,2,3]]]");
+        assertThat(queryRows("SELECT list(id ORDER BY id) FROM t", "--branch=later"))
+                .isEqualTo("[[[1,2,3,4,5]]]");
+    }
+
     @Test
     void listsBranchesOnlyUnderTheirDatabase() throws IOException {
         createBranch();
@@ -216,15 +303,17 @@ class BranchCommandTest extends TableCommandTestBase {
 
     private void createBranch() throws IOException {
         importInitialRows("--message=initial").assertExitCode(0);
-        assertThat(runJson("branch", "create", database, "staging")
-                        .parseJson(0)
-                        .get("version")
-                        .asLong())
-                .isEqualTo(1);
+        runJson("branch", "create", database, "staging").assertExitCode(0);
     }
 
     private CommandResult importInitialRows(String option) throws IOException {
         return importText("t", "t.csv", "id,name\n1,a\n2,b\n3,c\n", "--idempotency-key=initial", option);
+    }
+
+    private void appendRows(int firstId, String option) throws IOException {
+        for (int id = firstId; id < firstId + APPEND_COUNT; id++) {
+            importText("t", "row.csv", "id,name\n" + id + ",x\n", option).assertExitCode(0);
+        }
     }
 
     private long readStoredBytes() {

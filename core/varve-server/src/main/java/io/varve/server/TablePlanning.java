@@ -13,6 +13,7 @@ import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.TenantTask;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.CopyRows;
@@ -59,7 +60,7 @@ final class TablePlanning {
     /** Returns a future that never fails. */
     CompletableFuture<Response> executeRequest(Request request) {
         QueuedWork.Lane lane = request.hasPlanScan() ? QueuedWork.Lane.READ : QueuedWork.Lane.BULK;
-        Response shedResponse = flowControl.workerQueue().findShedResponse(request.getDatabase(), lane);
+        Response shedResponse = flowControl.workerQueue().findShedResponse(Requests.getOwner(request), lane);
         if (shedResponse != null) {
             return CompletableFuture.completedFuture(shedResponse);
         }

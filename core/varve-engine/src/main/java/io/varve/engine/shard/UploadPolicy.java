@@ -1,5 +1,6 @@
 package io.varve.engine.shard;
 
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Limits;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Request;
@@ -48,7 +49,7 @@ final class UploadPolicy {
 
     /** Returns whether the blocks that {@code request} carries must be uploaded. Call it once for each attempt. */
     boolean requiresUpload(Request request, long arrivalNanos) {
-        String database = request.getDatabase();
+        String database = BranchNames.getDatabase(request.getDatabase());
         long blockBytes = Requests.countBlockBytes(request);
         if (blockBytes == 0) {
             return false;
@@ -91,7 +92,7 @@ final class UploadPolicy {
             blockBytes += sizes.stream().mapToLong(Integer::longValue).sum();
         }
         if (blockBytes >= Limits.MIN_UPLOAD_BYTES) {
-            windowBytesByDatabase.merge(request.getDatabase(), blockBytes, Long::sum);
+            windowBytesByDatabase.merge(BranchNames.getDatabase(request.getDatabase()), blockBytes, Long::sum);
         }
     }
 

@@ -13,6 +13,7 @@ import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.protocol.EpochPositions;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockLocation;
@@ -83,7 +84,7 @@ public final class BlockReader {
             } catch (IllegalArgumentException e) {
                 return ErrorResponses.rejectRequest(e);
             }
-            MemoryPool.Reservation reservation = memoryPool.newReservation(Stage.REQUESTS, request.getDatabase());
+            MemoryPool.Reservation reservation = memoryPool.newReservation(Stage.REQUESTS, Requests.getOwner(request));
             if (!reservation.tryResize(RequestMemory.estimateArrayBytes(getSpanBytes(locations)))) {
                 return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
             }

@@ -25,7 +25,7 @@ record FrameConverter(FlowControl flowControl) {
             return CompletableFuture.completedFuture(response);
         }
         MemoryPool.Reservation reservation =
-                flowControl.memoryPool().newReservation(Stage.REQUESTS, request.getDatabase());
+                flowControl.memoryPool().newReservation(Stage.REQUESTS, Requests.getOwner(request));
         if (!reservation.tryResize(
                 RequestMemory.estimateArrayBytes(stored.getData().size()))) {
             return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
@@ -33,7 +33,7 @@ record FrameConverter(FlowControl flowControl) {
         return flowControl
                 .workerQueue()
                 .submitTurn(
-                        request.getDatabase(),
+                        Requests.getOwner(request),
                         QueuedWork.Lane.READ,
                         Requests.getTimeoutNanos(request),
                         () -> reservation.tryResize(estimateConversionBytes(stored))

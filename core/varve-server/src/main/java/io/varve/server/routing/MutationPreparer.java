@@ -6,6 +6,7 @@ import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.flow.ShedException;
 import io.varve.engine.flow.TenantTask;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.Request;
@@ -63,7 +64,8 @@ final class MutationPreparer {
         Response shedResponse = Admission.findShedResponse(flowControl, route, request, QueuedWork.Lane.MUTATION);
         MemoryPool.Reservation encodedBlocks = flowControl
                 .memoryPool()
-                .newFurtherReservation(request.getDatabase(), RequestMemory.estimateBytes(request));
+                .newFurtherReservation(
+                        BranchNames.getDatabase(request.getDatabase()), RequestMemory.estimateBytes(request));
         CompletableFuture<Request> prepared = shedResponse == null
                 ? runStages(own.task(), request, encodedBlocks)
                 : CompletableFuture.failedFuture(new ShedException(shedResponse));

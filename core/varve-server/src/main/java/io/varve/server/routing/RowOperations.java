@@ -12,6 +12,7 @@ import io.varve.protocol.BlockCodec;
 import io.varve.protocol.EpochPositions;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestValidator;
+import io.varve.protocol.Requests;
 import io.varve.protocol.v1.BlockSelection;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.EncodeRows;
@@ -124,7 +125,7 @@ record RowOperations(FlowControl flowControl) {
         List<NodeBlockSource> sources = blocks.stream()
                 .map(block -> new NodeBlockSource(
                         task,
-                        flowControl.memoryPool().newReservation(Stage.REQUESTS, request.getDatabase()),
+                        flowControl.memoryPool().newReservation(Stage.REQUESTS, Requests.getOwner(request)),
                         request.toBuilder()
                                 .setReadBlock(ReadBlock.newBuilder()
                                         .setVersion(read.getVersion())
