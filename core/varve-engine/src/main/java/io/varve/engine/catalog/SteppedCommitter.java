@@ -35,8 +35,19 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Decides a commit of many blocks in steps of bounded size. Each step records additions and removals with the next
- * version, which no reader can select yet, and the last one publishes it. Any other new version undoes them first.
+ * Decides a commit of many blocks in steps of bounded size, so that it does not block its shard. An instance runs one
+ * step. The progress between steps is the {@link PreparedCommit} in the database's entry, so it survives a failover.
+ *
+ * <p>The first step checks the commit in a dry run, and reserves its block ids. The steps then write the staged blocks
+ * of the journal, and each table's removals and uploaded blocks. The last step checks the preconditions again, and
+ * publishes the version.
+ *
+ * <p>Invariant: every step records its changes under the next version, which no reader can select before the last step.
+ * Only a request with the same fingerprint continues those steps. Any other new version undoes them first.
+ *
+ * <p>For example, a transaction commits 50,000 staged blocks on version 7, and the leader dies when 20,000 are durable.
+ * Readers still see version 7. The re-sent commit continues with the remaining 30,000 on the new leader. If another
+ * commit arrives first, that one undoes the steps and makes version 8, and the re-send starts from the beginning.
  */
 public final class SteppedCommitter {
     /** Covers the common commits, an append and a replacement, which then need no dry run. */

@@ -19,7 +19,23 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.function.BiFunction;
 
-/** Executes each mutation at most once, and records its outcome in the same segment as its effect (R9, R10). */
+/**
+ * Executes each mutation at most once. It has no state of its own, and reads that of the request's key and id from the
+ * index.
+ *
+ * <p>The first state that matches decides the answer (R10). A committed key returns its commit. An id below the ledger
+ * horizon is uncertain. A recorded id returns its recorded outcome. A key with a fence after the beginning of the run
+ * supersedes it. Otherwise the mutation runs. A key or id that was used for other content gives an error instead of a
+ * replay.
+ *
+ * <p>Invariant: a mutation's effect, its ledger entry and its key's entry are in one {@link Decision}, so they become
+ * durable together or not at all (R9). A refusal discards the effect, and is recorded in the same way. A request that
+ * is not admitted leaves no record.
+ *
+ * <p>For example, a commit with id X and key K makes version 8, and its reply is lost. Its re-send, and another
+ * worker's equal commit with id Y and key K, both get version 8 as a replay. Had X been refused, that would have fenced
+ * K, and Y could commit only if its run began after the fence.
+ */
 public final class Deduplicator {
     private Deduplicator() {}
 

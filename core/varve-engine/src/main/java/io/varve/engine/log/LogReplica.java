@@ -27,7 +27,22 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A prefix of a shard's log, and the state that it produces. Confined to the shard's event loop. */
+/**
+ * A prefix of a shard's log, and the state that it produces: a root, the sections after its checkpoint, and an index
+ * that is built from both on demand. A reader fills it from the store, a standby from the leader's updates, and a
+ * leader from its own writes. Confined to the shard's event loop.
+ *
+ * <p>A replica is empty until it has a root. It is complete while it knows of no missing section, and also streaming if
+ * the leader has sent one in the last second. A lost update or a lack of memory leaves a gap, until a checkpoint covers
+ * it or a walk fills it.
+ *
+ * <p>Invariant: it holds only durable decisions (R3), and its index has those up to {@link #getEndPosition}, with none
+ * omitted. Being complete does not prove that it is current: only {@link #catchUp} does.
+ *
+ * <p>For example, a standby holds the log up to position 100, and the update with positions 101 to 105 is lost. The
+ * next update shows the gap, and the end position stays 100. If the leader then dies, the takeover reads the missing
+ * sections from the store.
+ */
 public final class LogReplica {
     private static final long STREAMING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 

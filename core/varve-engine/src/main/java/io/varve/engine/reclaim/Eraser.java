@@ -26,8 +26,20 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes every copy of released entries and blocks from the store, and then ends their erasures (R16). One purge serves all
- * queued databases. A new leader repeats an unfinished purge, but finds its finished steps done. Confined to the event loop.
+ * Removes every copy of released entries and blocks from the store, and then ends their erasures (R16). One purge
+ * serves all queued databases. Confined to the event loop.
+ *
+ * <p>An erasure is an {@link ErasureEntry}, which passes through four states. It is queued until the journals of
+ * earlier transactions are removed and a batch starts. In the batch, it waits for a checkpoint, the deletion of earlier
+ * segments, and the purge of the index files. With an upload generation, it waits until that generation is retired and
+ * repacked. With a sweep time, it waits for the sweeps.
+ *
+ * <p>Invariant: an entry advances only after the previous step has finished, and its deletion is what completes the
+ * erasure. The batch is only in memory, so a new leader repeats an unfinished one.
+ *
+ * <p>For example, a re-sent commit has uploaded a block twice, and its version later expires. No index entry names the
+ * second copy. So the erasure outlasts the purge, until the upload generation that was current then is retired, and a
+ * sweep has deleted that copy.
  */
 public final class Eraser {
     /** The families whose values hold tenant data. Their keys start with the database. */

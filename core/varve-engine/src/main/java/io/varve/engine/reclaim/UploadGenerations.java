@@ -14,8 +14,19 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Hands out upload generations during one epoch, and retires them. Below the horizon no object can be registered any
- * more, which proves that an unregistered one is garbage (R14). Confined to the shard's event loop.
+ * Hands out upload generations during one epoch, and retires them. The key of each uploaded object contains its
+ * generation. Confined to the shard's event loop.
+ *
+ * <p>The current generation is handed out for new uploads. An earlier one still accepts commits until the upload
+ * horizon passes it. It is then retired, and its directory is queued for a sweep. A rotation raises the horizon to the
+ * current generation, and starts the next generation if that one was used.
+ *
+ * <p>Invariant: only a durable generation is handed out, and no object below the horizon can be registered. That proves
+ * that an unregistered object there is garbage (R14). Time decides only when to rotate.
+ *
+ * <p>For example, a node uploads an object in generation 5, and pauses before it submits the commit. One rotation
+ * starts generation 6, and the next raises the horizon to 6, so a sweep deletes the object. When the node resumes, the
+ * leader does not accept that upload, and the blocks must be uploaded again.
  */
 public final class UploadGenerations {
     private static final long UNKNOWN = -1;

@@ -31,7 +31,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The state machine of one leader's epoch: it applies each decision to the index at once, appends it to the log, and
- * tells when results may be released. Confined to the shard's event loop.
+ * tells when a result may be sent. Confined to the shard's event loop.
+ *
+ * <p>An epoch is active, released or ended, in that order, and can skip the second state. Only an active one starts
+ * decisions and reads. A released one has appended its last section (S3), and waits for its writes. An ended one has
+ * failed all waits for durability.
+ *
+ * <p>Invariant: the index holds exactly the decisions that were appended to the log, including those that are not
+ * durable yet. So a result must wait for {@link #awaitDurable} (R3), and an error that could make the two differ ends
+ * the epoch.
+ *
+ * <p>For example, the decision at position 101 makes version 8, and the one at 102 reads it and makes version 9.
+ * Neither is durable when the stream stops. The epoch ends, and both callers get a {@link LeadershipLostException},
+ * which says nothing about their commits (R5). The successor answers their re-sends from what the log really holds.
  */
 final class Epoch implements StateMachine, LogWriter.Listener {
     /** Receives what became durable, and the end of the epoch. */

@@ -11,11 +11,14 @@ import java.util.function.LongFunction;
 /**
  * One attempt to stop a stream's writer and publish the stream's end (S4). Confined to the event loop of its view.
  *
- * <p>Invariant: it publishes only a sealed slot that neither the replaced record nor a complete listing shows to be durable. So the
- * seal has replaced no segment that was trimmed or lost.
+ * <p>Its {@link State}s are sealing, validating and publishing. It repeats them until the record has an end, which may
+ * be that of another process.
  *
- * <p>For example, a paused candidate seals slot 10, which the writer has filled and trimmed meanwhile. Its swap fails, and the new
- * record has the trim position 13. It returns to {@link State#SEALING}, and continues there.
+ * <p>Invariant: it publishes only a sealed slot that neither the replaced record nor a complete listing shows to be
+ * durable. So the seal has replaced no segment that was trimmed or lost.
+ *
+ * <p>For example, a paused candidate seals slot 10, which the writer has filled and trimmed meanwhile. Its swap fails,
+ * and the new record has the trim position 13. It returns to {@link State#SEALING}, and continues there.
  */
 final class SealAttempt {
     /** Finds the tail of a quiet stream at once. A larger batch would mostly read the copies of a busy stream's segments (I4). */

@@ -25,7 +25,21 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes the streams that have lost their writer (S7). Any number of processes may run one. Confined to one event loop. */
+/**
+ * Deletes the streams that have lost their writer (S7), and tells an erasure when the segments of its shard are gone.
+ * Any number of processes may run one. Confined to one event loop.
+ *
+ * <p>A pass finds each watched stream in one of four states. An open stream that has changed recently, or that this
+ * process writes, is skipped. Of a stream that a root names, only garbage is deleted. An inactive open stream that no
+ * root names is sealed. An ended stream that no root names is trimmed to its end, and its segments are deleted.
+ *
+ * <p>Invariant: it trims a stream only if it has read the published end, and then found no root that names the stream.
+ * Timeouts decide only when to seal, so a wrong guess stops a live writer but loses nothing.
+ *
+ * <p>For example, a leader crashes, and its successors end its stream at slot 90. Their roots name that stream until
+ * their first checkpoints. The first pass after those raises the trim position to 90. Further passes follow at doubling
+ * intervals, because a delayed write can still create a segment (R1).
+ */
 final class StreamCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamCollector.class);
 

@@ -15,8 +15,20 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one stream for all shards of a process, which share one {@link TailWalker}, one {@link SealAttempt} and the evidence in one
- * {@link StreamView}. Confined to the event loop of its store client.
+ * Reads one stream for all shards of a process, which share one {@link TailWalker}, one {@link SealAttempt} and the
+ * evidence in one {@link StreamView}. Confined to the event loop of its store client.
+ *
+ * <p>To this reader, the stream is open, being sealed, or ended. While it is open, {@link #findTail} needs a walk.
+ * After a seal has started, a walk first waits briefly for its result. Once the end is known, {@link #findTail} needs
+ * no store request.
+ *
+ * <p>Invariant: concurrent callers share a walk only if it starts after their calls, so the result of {@link #findTail}
+ * includes every slot that was durable before the call. A durable slot that is missing and not trimmed is an error, and
+ * never the end (S4).
+ *
+ * <p>For example, a shard reads slots 10 to 19, and slot 12 is empty. The reader reads the record again. If the trim
+ * position is now 15, it returns the sections of slots 15 to 19 as partial, and the caller needs a later root. If it is
+ * still 10, the read fails with a {@link MissingObjectException}.
  */
 public final class StreamReader {
     /** A seal takes about half as long. Reads must not depend on it, because the store may refuse writes (P5). */

@@ -22,8 +22,19 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups the decisions of all shards that a process leads into segments, pipelines their writes, and reports durability
- * in slot order (S1). Thread-safe. Shards append under its lock, and all other work runs on its event loop.
+ * Groups the decisions of all shards that a process leads into segments, and pipelines their writes. Thread-safe.
+ * Shards append under its lock, and all other work runs on its event loop.
+ *
+ * <p>A segment is open while shards append to it, in flight once it has a slot, confirmed when the store holds it, and
+ * durable when all earlier segments are confirmed too. The writer itself is current, retired (its epochs are asked for
+ * their releases, and no new one should start), or stopped.
+ *
+ * <p>Invariant: slots are assigned without gaps, and sections are reported as durable in slot order (S1). A write that
+ * fails or finds a seal stops the writer for good, because no later segment could become durable.
+ *
+ * <p>For example, slots 41 and 42 are in flight, and the store confirms 42 first. No shard is told. When it confirms
+ * 41, the sections of both are reported, in that order. If slot 41 is sealed instead, every epoch of the stream ends,
+ * and its unconfirmed requests are uncertain (R5).
  */
 public final class StreamWriter {
     /** For this long after most store requests have failed, only a full segment joins one that is in flight. */

@@ -7,12 +7,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * Finds the tail of a stream without writing to it. It runs one walk at a time. Confined to the event loop of its view.
  *
- * <p>Invariant: a gap counts as the tail only if a record that was read afterwards has not trimmed it (S4), and either a complete
- * listing shows no evidence beyond it, or a segment has filled it since (S15).
+ * <p>A walk usually passes through three {@link State}s: it probes slots until one is empty, validates that gap against
+ * the record, and awaits the listing. A walker that may be far behind first locates the tail by a listing.
  *
- * <p>For example, the store has lost slots 10 and 11, and slot 12 declares them durable. The probes stop at slot 10, but the
- * listing raises the durable slot to 12. Slot 10 is still empty, so the walk starts again from 12, and the read of slot 10 later
- * reports the loss.
+ * <p>Invariant: a gap counts as the tail only if a record that was read afterwards has not trimmed it (S4), and either
+ * a complete listing shows no evidence beyond it, or a segment has filled it since (S15).
+ *
+ * <p>For example, the store has lost slots 10 and 11, and slot 12 declares them durable. The probes stop at slot 10,
+ * but the listing raises the durable slot to 12. Slot 10 is still empty, so the walk starts again from 12, and the read
+ * of slot 10 later reports the loss.
  */
 final class TailWalker {
     private static final int QUIET_BATCH_SIZE = 2;

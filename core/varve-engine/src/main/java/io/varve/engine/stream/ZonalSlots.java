@@ -21,7 +21,21 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Slots with one key in each of three zonal stores (S8 to S10). Confined to the event loop of its store client. */
+/**
+ * Slots with one key in each of three zonal stores (S8 to S10). Confined to the event loop of its store client.
+ *
+ * <p>Each key is empty, or holds the segment or a seal. A slot is confirmed if two zones hold the segment, and sealed
+ * if two hold a seal. If the first two zones that reply disagree, the {@link ZoneVote} is tied. At a tie, the writer
+ * treats the slot as sealed, a probe is repeated and finally throws an {@link UndecidedSlotException}, and a candidate
+ * copies the segment to the main store.
+ *
+ * <p>Invariant: any two pairs of zones share a zone, and each key is written once, so no slot is both confirmed and
+ * sealed. A candidate passes a slot only if its segment is in two zones or in the main store, and so survives the loss
+ * of a zone.
+ *
+ * <p>For example, zones A and B confirm slot 7, and then A is lost. A candidate finds the segment in B, and creates a
+ * seal in C. It cannot know what A held, so it copies the segment to the main store, and continues with slot 8.
+ */
 final class ZonalSlots implements Slots {
     private static final long MIN_REPROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 

@@ -26,7 +26,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the takeovers and handovers of one shard on this node. Confined to the control loop, except where noted. */
+/**
+ * Runs the takeovers and handovers of one shard on this node, and publishes the route of the shard's requests. It
+ * decides when to act, and the {@link Shard} does the work. Confined to the control loop, except where noted.
+ *
+ * <p>Its {@link LeaderState} goes from not leading to taking over, when the {@link TakeoverTimer} is due or a leader
+ * hands the shard to this node. The takeover ends in leading or not leading. A leader stops by handing over, or
+ * directly when its epoch ends.
+ *
+ * <p>Invariant: a takeover starts only in the state not leading, and each change of the state publishes the route. The
+ * state and the gossiped leader may be outdated, which is safe, because a takeover names the epoch that it replaces and
+ * leaves a later one alone.
+ *
+ * <p>For example, this node suspects the leader of epoch 7, but another candidate has already started epoch 8. The
+ * takeover returns that leader. The controller merges it into the view, returns to not leading, and routes requests
+ * there.
+ */
 final class ShardController {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardController.class);
     private static final long MIN_EPOCH_DURATION_MILLIS = 300;

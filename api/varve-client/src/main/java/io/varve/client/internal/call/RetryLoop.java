@@ -20,6 +20,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one request, unchanged, until an attempt gets a final response or the deadline passes. A re-send leaves earlier
  * attempts pending, and the first final response wins. No lock is held during a send or a completion.
+ *
+ * <p>Before {@link #start}, a loop only enforces its deadline. It then sends whenever its {@link AttemptScheduler}
+ * selects an attempt. After a replayed result it sends no more, and waits briefly for a pending attempt's original
+ * result. Then it is finished.
+ *
+ * <p>Invariant: each attempt counts as uncertain from before its send until a response proves that it was not admitted,
+ * and a finished loop selects no attempt. So if {@link #hasUncertainAttempt} is false after the response, no attempt
+ * has had or will have an effect (R11).
+ *
+ * <p>For example, the first attempt goes to a leader that has paused, and all later ones are shed by another node. At
+ * the deadline the first is still unanswered, so the loop reports a timeout with an uncertain attempt. Had the first
+ * been shed too, it would report the overload.
  */
 final class RetryLoop implements Operation, Window.Sender {
     /** The time for which a replayed result waits for the original, which an attempt on another node may be about to get. */

@@ -12,7 +12,21 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What one run of several requests knows about the effect of its own attempts and of the job's other runs. Thread-safe. */
+/**
+ * What one run of several requests knows about the effect of its own attempts and of the job's other runs. Thread-safe.
+ *
+ * <p>It tracks three facts. The job's commit is unknown, this run's own, or another run's. An own attempt may still
+ * apply while it is pending, uncertain, or has ended in a conflict that the leader did not record. Other runs with the
+ * same key or saved id may apply until a response rules that out, such as a refusal or a resolve that fences them. Each
+ * new attempt discards that proof.
+ *
+ * <p>Invariant: {@link #mayHaveEffect} is false only with proof about all three (R11). After an uncertain attempt,
+ * {@link #recordAttempt} returns no plain error, except for a refusal that also stops that attempt.
+ *
+ * <p>For example, a commit times out, and its next attempt is shed. That proves nothing about the first, so it is
+ * reported as uncertain. If a third attempt with the same request id gets a recorded refusal, the ledger returns that
+ * refusal to the first too, and the run ends with a plain error.
+ */
 public final class RunOutcome {
     /**
      * Which refusals of an attempt also hold for the earlier attempts of its run.
