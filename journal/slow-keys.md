@@ -44,7 +44,7 @@ for their commit left only heartbeats as evidence, and over 1,000 of their commi
 
 That was not enough on real processes, which still failed 136,000 commits with their CPUs 92% busy. The virtual load's segments were below 16 KiB, where congestion is not detected.
 With larger ones, the late replies of slow keys counted as a saturated link, which suspends all further copies, and they raised the 95th percentile, and so the delay of hedges, to 10 s.
-The latency of a write is now ignored if a write of about its size that started half a second later has been fast (`OvertakingDetector`).
+The latency of a write is now ignored if a write of about its size that started half a second later has been fast (`ReorderingDetector`).
 
 With that, `bench disturbance --events slow_keys --rate 10000 --databases 4000` had no failed or uncertain request and no takeover, in one run on a shared machine with the nodes 44% busy.
 The commit p99 during the event was 0.4 s, and the slowest commit took 6 s.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * without its disk accepts every create and denies every key, and each restart is a silence. Thread-safe.
  */
 final class VerifiedServer extends ForwardingObjectStore {
-    private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Bounds the loss if a gateway switches to another server without a silence. */
     private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -115,7 +115,7 @@ final class VerifiedServer extends ForwardingObjectStore {
         synchronized (this) {
             long nowNanos = nanoClock.getAsLong();
             boolean isInterrupted = verification.isCompletedExceptionally()
-                    || (verification.isDone() && nowNanos - lastReplyNanos > MAX_SILENCE_NANOS);
+                    || (verification.isDone() && nowNanos - lastReplyNanos > MAX_IDLE_NANOS);
             if (isInterrupted) {
                 verification = new CompletableFuture<>();
             }

@@ -47,15 +47,15 @@ final class BucketClient implements AutoCloseable {
     }
 
     /** Sends the request that {@code factory} builds on an event loop, at most once. */
-    CompletableFuture<HttpReply> sendRequest(Function<S3Requests, S3Requests.Unsigned> factory) {
+    CompletableFuture<S3Reply> sendRequest(Function<S3Requests, S3Requests.Unsigned> factory) {
         return sendRequest(RequestKind.OTHER, factory);
     }
 
-    CompletableFuture<HttpReply> sendPut(Function<S3Requests, S3Requests.Unsigned> factory) {
+    CompletableFuture<S3Reply> sendPut(Function<S3Requests, S3Requests.Unsigned> factory) {
         return sendRequest(RequestKind.PUT, factory);
     }
 
-    CompletableFuture<HttpReply> sendList(Function<S3Requests, S3Requests.Unsigned> factory) {
+    CompletableFuture<S3Reply> sendList(Function<S3Requests, S3Requests.Unsigned> factory) {
         return sendRequest(RequestKind.LIST, factory);
     }
 
@@ -64,7 +64,7 @@ final class BucketClient implements AutoCloseable {
         return transport.leaseConnection(newLease -> steps.apply(new BucketClient(this, newLease)));
     }
 
-    private CompletableFuture<HttpReply> sendRequest(
+    private CompletableFuture<S3Reply> sendRequest(
             RequestKind kind, Function<S3Requests, S3Requests.Unsigned> factory) {
         return signingCredentials
                 .getCredentials()

@@ -32,7 +32,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Deque<HttpConnection> idleConnections;
     private @Nullable HttpExchange exchange;
     private ChannelFuture requestWritten;
-    private @Nullable HttpReply reply;
+    private @Nullable S3Reply reply;
     private boolean isHeadRequest;
     private boolean keepAlive;
     private long idleSinceNanos;
@@ -94,7 +94,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (message instanceof HttpResponse response
                 && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             keepAlive = HttpUtil.isKeepAlive(response);
-            reply = new HttpReply(response.status().code(), response.headers(), allocateBody(response));
+            reply = new S3Reply(response.status().code(), response.headers(), allocateBody(response));
         }
         if (message instanceof HttpContent content && reply != null) {
             current.extendTimeout(content.content().readableBytes());
@@ -117,7 +117,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return Unpooled.buffer((int) Math.max(length, 0), MAX_BODY_BYTES);
     }
 
-    private void completeExchange(HttpExchange completed, HttpReply completedReply) {
+    private void completeExchange(HttpExchange completed, S3Reply completedReply) {
         exchange = null;
         reply = null;
         ConnectionLease lease = completed.getLease();

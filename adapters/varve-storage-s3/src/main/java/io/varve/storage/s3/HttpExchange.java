@@ -19,7 +19,7 @@ final class HttpExchange {
     private final Supplier<FullHttpRequest> requestFactory;
     private final EventLoop eventLoop;
     private final @Nullable ConnectionLease lease;
-    private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
+    private final CompletableFuture<S3Reply> reply = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
     private long timeoutNanos;
 
@@ -42,7 +42,7 @@ final class HttpExchange {
         return lease;
     }
 
-    CompletableFuture<HttpReply> getReply() {
+    CompletableFuture<S3Reply> getReply() {
         return reply;
     }
 

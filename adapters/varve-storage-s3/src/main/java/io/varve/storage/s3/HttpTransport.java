@@ -59,8 +59,8 @@ final class HttpTransport implements AutoCloseable {
     private final ExecutorService workers;
     private final List<ConnectionPool> pools = new ArrayList<>();
     private final Set<HttpExchange> exchanges = ConcurrentHashMap.newKeySet();
-    private final ConcurrencyLimiter putLimiter;
-    private final ConcurrencyLimiter otherLimiter;
+    private final RequestLimiter putLimiter;
+    private final RequestLimiter otherLimiter;
 
     HttpTransport(URI url, HttpResources resources, Duration requestTimeout) {
         boolean secure = url.getScheme().equals("https");
@@ -71,8 +71,8 @@ final class HttpTransport implements AutoCloseable {
         this.proxy = HttpsProxy.findProxy(url).orElse(null);
         this.eventLoops = resources.eventLoops();
         this.workers = resources.workers();
-        this.putLimiter = new ConcurrencyLimiter(resources.connectionLimit());
-        this.otherLimiter = new ConcurrencyLimiter(resources.connectionLimit());
+        this.putLimiter = new RequestLimiter(resources.connectionLimit());
+        this.otherLimiter = new RequestLimiter(resources.connectionLimit());
         eventLoops.forEach(eventLoop -> pools.add(new ConnectionPool((SingleThreadEventLoop) eventLoop)));
     }
 
@@ -87,7 +87,7 @@ final class HttpTransport implements AutoCloseable {
     }
 
     /** Sends the request that {@code requestFactory} builds on an event loop, which keeps signing off the caller's thread. */
-    CompletableFuture<HttpReply> sendRequest(
+    CompletableFuture<S3Reply> sendRequest(
             RequestKind kind, @Nullable ConnectionLease lease, Supplier<FullHttpRequest> requestFactory) {
         ConnectionPool pool = lease == null ? selectPool() : findPool(lease);
         HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop, lease);
@@ -101,7 +101,7 @@ final class HttpTransport implements AutoCloseable {
             return exchange.getReply();
         }
         exchanges.add(exchange);
-        CompletableFuture<HttpReply> reply =
+        CompletableFuture<S3Reply> reply =
                 exchange.getReply().whenComplete((result, failure) -> exchanges.remove(exchange));
         try {
             pool.eventLoop.execute(() -> {

@@ -82,7 +82,7 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     }
 
     // Status 416 carries no token, so ask for the last byte instead. If there is none, the object is empty.
-    private CompletableFuture<HttpReply> fetchRange(String key, ByteRange range) {
+    private CompletableFuture<S3Reply> fetchRange(String key, ByteRange range) {
         return client.sendRequest(requests -> requests.createGet(key, range))
                 .thenCompose(response -> response.status() != RANGE_NOT_SATISFIABLE || range instanceof ByteRange.All
                         ? CompletableFuture.completedFuture(response)
@@ -108,10 +108,10 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     private CompletableFuture<WriteResult> putObject(
             String key, String conditionHeader, String conditionValue, ObjectBody body) {
         StoreKeys.checkKey(key);
-        Supplier<CompletableFuture<HttpReply>> put =
+        Supplier<CompletableFuture<S3Reply>> put =
                 () -> client.sendPut(requests -> requests.createPut(key, conditionHeader, conditionValue, body));
         long delayNanos = pacer.getDelayNanos(key);
-        CompletableFuture<HttpReply> reply = delayNanos == 0
+        CompletableFuture<S3Reply> reply = delayNanos == 0
                 ? put.get()
                 : CompletableFuture.supplyAsync(
                                 put, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run))
@@ -129,7 +129,7 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     }
 
     /** Some compatible servers echo no checksum. Once this one has, a reply without it is not from the store. */
-    private void checkEchoedChecksum(HttpReply response, String expected) {
+    private void checkEchoedChecksum(S3Reply response, String expected) {
         String actual = response.headers().get(S3Requests.CHECKSUM_HEADER);
         if (actual == null ? hasEchoedChecksum.get() : !actual.equals(expected)) {
             throw new StorageException("the response has the checksum " + actual + "; expected " + expected, null);

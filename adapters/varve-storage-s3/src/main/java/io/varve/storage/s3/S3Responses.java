@@ -53,7 +53,7 @@ final class S3Responses {
 
     private S3Responses() {}
 
-    static WriteResult parsePut(HttpReply response) {
+    static WriteResult parsePut(S3Reply response) {
         if (response.status() == 200) {
             String token = getToken(response);
             if (response.body().isReadable()) {
@@ -72,7 +72,7 @@ final class S3Responses {
     }
 
     /** Extracts {@code range} from a response that may hold a different part of the object. */
-    static Optional<StoredObject> parseGet(HttpReply response, ByteRange range) {
+    static Optional<StoredObject> parseGet(S3Reply response, ByteRange range) {
         if (isKeyAbsent(response)) {
             return Optional.empty();
         }
@@ -108,7 +108,7 @@ final class S3Responses {
     }
 
     /** Returns the token. Without a body, an absent key and an absent bucket have the same response. */
-    static Optional<String> parseHead(HttpReply response) {
+    static Optional<String> parseHead(S3Reply response) {
         if (response.status() == 404) {
             return Optional.empty();
         }
@@ -117,7 +117,7 @@ final class S3Responses {
         return Optional.of(getToken(response));
     }
 
-    static Optional<ObjectSummary> parseSummary(HttpReply response) {
+    static Optional<ObjectSummary> parseSummary(S3Reply response) {
         String checksum = response.headers().get(S3Requests.CHECKSUM_HEADER);
         return parseHead(response)
                 .map(token -> new ObjectSummary(
@@ -130,7 +130,7 @@ final class S3Responses {
                                                 .getInt())));
     }
 
-    static ListPage parseList(HttpReply response, String storePrefix) {
+    static ListPage parseList(S3Reply response, String storePrefix) {
         XmlElement result = parseXml(response, "ListBucketResult");
         List<ListPage.Entry> entries = new ArrayList<>();
         for (XmlElement object : result.getElementsByName("Contents")) {
@@ -148,7 +148,7 @@ final class S3Responses {
                 getText(result, "IsTruncated").equals("false") ? null : getText(result, "NextContinuationToken"));
     }
 
-    static DeleteResult parseDelete(HttpReply response, String storePrefix) {
+    static DeleteResult parseDelete(S3Reply response, String storePrefix) {
         Map<String, StorageException> failures = new TreeMap<>();
         for (XmlElement error : parseXml(response, "DeleteResult").getElementsByName("Error")) {
             String code = getText(error, "Code");
@@ -169,7 +169,7 @@ final class S3Responses {
         return DeleteResult.fromErrors(failures);
     }
 
-    static AwsSessionCredentials parseSession(HttpReply response) {
+    static AwsSessionCredentials parseSession(S3Reply response) {
         // Editions of the API reference differ on the name of the root element.
         XmlElement credentials =
                 getChild(parseXml(response, "CreateSessionResult", "CreateSessionOutput"), "Credentials");
@@ -180,11 +180,11 @@ final class S3Responses {
     }
 
     // NoSuchBucket has status 404 too, and must not look like the end of a log.
-    private static boolean isKeyAbsent(HttpReply response) {
+    private static boolean isKeyAbsent(S3Reply response) {
         return response.status() == 404 && findErrorCode(response).equals("NoSuchKey");
     }
 
-    private static String getToken(HttpReply response) {
+    private static String getToken(S3Reply response) {
         String entityTag = response.headers().get(HttpHeaderNames.ETAG);
         if (entityTag == null) {
             throw new StorageException("the response has no ETag", null);
@@ -192,21 +192,21 @@ final class S3Responses {
         return entityTag.replace("\"", "");
     }
 
-    private static OptionalLong findDateMillis(HttpReply response) {
+    private static OptionalLong findDateMillis(S3Reply response) {
         Date date = DateFormatter.parseHttpDate(response.headers().get(HttpHeaderNames.DATE, ""));
         return date == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(date.toInstant().toEpochMilli());
     }
 
-    private static void checkStatus(HttpReply response) {
+    private static void checkStatus(S3Reply response) {
         if (response.status() != 200) {
             throw createStatusError(response);
         }
     }
 
     // S3 can send an Error document with status 200.
-    static XmlElement parseXml(HttpReply response, String... rootNames) {
+    static XmlElement parseXml(S3Reply response, String... rootNames) {
         checkStatus(response);
         XmlElement root =
                 XmlDomParser.parse(new ByteBufInputStream(response.body().duplicate()));
@@ -229,12 +229,12 @@ final class S3Responses {
                 .orElseThrow(() -> new StorageException(parent.elementName() + " has no " + name + " element", null));
     }
 
-    private static StorageException createStatusError(HttpReply response) {
+    private static StorageException createStatusError(S3Reply response) {
         return new StorageException(describeError(response), null, classifyError(response), response.status());
     }
 
     // S3 sends some transient errors with status 400 or 200.
-    private static WriteResult.Reason classifyError(HttpReply response) {
+    private static WriteResult.Reason classifyError(S3Reply response) {
         return switch (findErrorCode(response)) {
             case "SlowDown", "ThrottlingException", "KMS.ThrottlingException" -> WriteResult.Reason.THROTTLED;
             case "RequestTimeout" -> WriteResult.Reason.OTHER;
@@ -242,13 +242,13 @@ final class S3Responses {
         };
     }
 
-    private static String describeError(HttpReply response) {
+    private static String describeError(S3Reply response) {
         String error = "status " + response.status() + " " + findErrorCode(response) + " "
                 + findErrorField(response, ERROR_MESSAGE);
         return error.strip() + describeRequest(response);
     }
 
-    private static String describeRequest(HttpReply response) {
+    private static String describeRequest(S3Reply response) {
         StringJoiner fields = new StringJoiner(", ", " (", ")").setEmptyValue("");
         for (String name : DIAGNOSTIC_HEADERS) {
             response.headers().getAll(name).forEach(value -> fields.add(name + ": " + value));
@@ -257,11 +257,11 @@ final class S3Responses {
     }
 
     /** Returns the code of an error document, or the empty string. */
-    static String findErrorCode(HttpReply response) {
+    static String findErrorCode(S3Reply response) {
         return findErrorField(response, ERROR_CODE);
     }
 
-    private static String findErrorField(HttpReply response, Pattern field) {
+    private static String findErrorField(S3Reply response, Pattern field) {
         int length = Math.min(response.body().readableBytes(), MAX_ERROR_BYTES);
         Matcher matcher = field.matcher(response.body().toString(0, length, StandardCharsets.UTF_8));
         return matcher.find() ? matcher.group(1) : "";

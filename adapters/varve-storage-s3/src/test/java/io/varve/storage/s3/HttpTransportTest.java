@@ -21,7 +21,7 @@ class HttpTransportTest {
         try (ScriptedServer server = new ScriptedServer(HttpServer.create());
                 HttpTransport transport = new HttpTransport(
                         URI.create("http://127.0.0.1:" + server.getPort()), resources, Duration.ofSeconds(60))) {
-            List<CompletableFuture<HttpReply>> replies = IntStream.range(0, 300)
+            List<CompletableFuture<S3Reply>> replies = IntStream.range(0, 300)
                     .mapToObj(index -> transport.sendRequest(
                             RequestKind.OTHER,
                             null,

@@ -52,16 +52,16 @@ final class Downtime {
         if (saved.hasOffsets()
                 && entry.hasOffsets()
                 && saved.getOffsets().getBootId() == entry.getOffsets().getBootId()) {
-            long uptimeLead =
+            long uptimeSkewMillis =
                     entry.getOffsets().getUptimeMs() - saved.getOffsets().getUptimeMs();
-            long timeOfDayLead =
+            long timeOfDaySkewMillis =
                     entry.getOffsets().getTimeOfDayMs() - saved.getOffsets().getTimeOfDayMs();
-            if (Math.max(Math.abs(uptimeLead), Math.abs(timeOfDayLead)) <= WallTime.TOLERANCE_MILLIS) {
+            if (Math.max(Math.abs(uptimeSkewMillis), Math.abs(timeOfDaySkewMillis)) <= WallTime.TOLERANCE_MILLIS) {
                 return saved.getDowntimeMs();
             }
             // An earlier call may have ignored the tolerance.
             entry.setDowntimeMs(saved.getDowntimeMs()
-                    + Math.max(0, Math.min(uptimeLead, timeOfDayLead) - WallTime.TOLERANCE_MILLIS));
+                    + Math.max(0, Math.min(uptimeSkewMillis, timeOfDaySkewMillis) - WallTime.TOLERANCE_MILLIS));
         }
         if (entry.getDowntimeMs() > saved.getDowntimeMs()) {
             READINGS.put(

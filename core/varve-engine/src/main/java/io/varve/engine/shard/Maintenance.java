@@ -13,7 +13,7 @@ import io.varve.engine.reclaim.Eraser;
 import io.varve.engine.reclaim.InheritedErasures;
 import io.varve.engine.reclaim.LeftoverSweep;
 import io.varve.engine.reclaim.ReclaimContext;
-import io.varve.engine.reclaim.Releaser;
+import io.varve.engine.reclaim.Reclaimer;
 import io.varve.engine.reclaim.Sweeper;
 import io.varve.engine.reclaim.UploadGenerations;
 import io.varve.engine.state.FailureException;
@@ -90,11 +90,11 @@ final class Maintenance {
                 options.index(),
                 context.memoryPool(),
                 () -> pressure.measureMemoryBacklog() >= 1);
-        Releaser releaser = new Releaser(
+        Reclaimer reclaimer = new Reclaimer(
                 reclaimContext,
                 new Eraser(reclaimContext, checkpointer, sweeper, timers::getFirstDueMillis, options.sweepInterval()));
-        // Each round of the releaser repeats a failed migration.
-        runTask("erasure migration", releaser::migrateShard);
+        // Each round of the reclaimer repeats a failed migration.
+        runTask("erasure migration", reclaimer::migrateShard);
         runTask("wait for erased segments", () -> InheritedErasures.awaitSegmentDeletion(reclaimContext));
 
         LeftoverSweep leftoverSweep = new LeftoverSweep(reclaimContext, sweeper, checkpointer);
@@ -106,7 +106,7 @@ final class Maintenance {
             return epoch.awaitPreviousLeases()
                     .thenRun(epoch::prepareExpiry)
                     .thenCompose(ignored -> runTask("expiry by policy", databaseTasks::expireByPolicies))
-                    .thenCompose(ignored -> releaser.runRound());
+                    .thenCompose(ignored -> reclaimer.runRound());
         }));
         // The first round is early, so that leaders with short epochs still reclaim.
         repeatTask(

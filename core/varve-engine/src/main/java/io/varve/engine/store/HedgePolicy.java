@@ -50,7 +50,7 @@ public final class HedgePolicy {
     private static final double READ_BACK_FACTOR_STEP = 0.05;
 
     private final SpeculationBudget budget;
-    private final OvertakingDetector overtaking;
+    private final ReorderingDetector reorderingDetector;
     private final long copyBytesPerSecond;
     private final List<LatencyWindow> readLatencies = newWindows();
     private final List<LatencyWindow> writeLatencies = newWindows();
@@ -77,7 +77,7 @@ public final class HedgePolicy {
         copyBytesPerSecond = Math.min(MAX_COPY_BYTES_PER_SECOND, COPY_BYTES_PER_CPU_SECOND * processorCount);
         budget = new SpeculationBudget(clockNanos, threadPressure);
         windowStartNanos = clockNanos.getAsLong();
-        overtaking = new OvertakingDetector(windowStartNanos);
+        reorderingDetector = new ReorderingDetector(windowStartNanos);
     }
 
     SpeculationBudget getBudget() {
@@ -211,7 +211,7 @@ public final class HedgePolicy {
     }
 
     void recordLatency(RequestClass request, long startNanos, long latencyNanos) {
-        if (request.isWrite() && overtaking.recordWrite(request.byteCount(), startNanos, latencyNanos)) {
+        if (request.isWrite() && reorderingDetector.recordWrite(request.byteCount(), startNanos, latencyNanos)) {
             return;
         }
         if (request.isWrite() && latencyNanos <= getPromptLatencyNanos(request)) {

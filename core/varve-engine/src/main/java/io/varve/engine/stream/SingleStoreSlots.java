@@ -181,7 +181,7 @@ final class SingleStoreSlots implements Slots {
     /** Like {@link #readKey}, for a key that has just refused a seal. */
     static CompletableFuture<Optional<SegmentFooter>> readWinner(
             StoreClient store, String key, String slotKey, SuffixEstimator suffixEstimator) {
-        return readKey(store, key, slotKey, suffixEstimator, Optional.of(VANISHED_SEGMENT));
+        return readKey(store, key, slotKey, suffixEstimator, Optional.of(DELETED_SEGMENT));
     }
 
     private static CompletableFuture<Optional<SegmentFooter>> readKey(

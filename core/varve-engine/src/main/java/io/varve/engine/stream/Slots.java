@@ -15,7 +15,7 @@ import java.util.function.LongFunction;
  */
 interface Slots {
     /** Stands for a segment that made the store refuse a seal, and was gone when it was read. Its slot is no gap (S15). */
-    SegmentFooter VANISHED_SEGMENT = SegmentFooter.getDefaultInstance();
+    SegmentFooter DELETED_SEGMENT = SegmentFooter.getDefaultInstance();
 
     /** Bounds the keys that one round of trimming holds in memory. A later round deletes the rest. */
     int MAX_DELETED_SLOT_COUNT = HeapLimits.scaleToHeap(1 << 16);

@@ -165,7 +165,7 @@ final class StreamView {
             return CompletableFuture.completedFuture(Optional.of(cached));
         }
         return visitor.apply(slot).thenApply(result -> {
-            result.filter(segment -> !segment.equals(Slots.VANISHED_SEGMENT)).ifPresent(segment -> {
+            result.filter(segment -> !segment.equals(Slots.DELETED_SEGMENT)).ifPresent(segment -> {
                 cache.addSegment(id, segment);
                 advanceDurableSlot(segment.getDurableSlot());
             });

@@ -216,7 +216,7 @@ public final class StreamWriter {
     }
 
     /** Asks each epoch in turn for its release, so that its successor needs no seal. Then it stops, and runs {@code stopListener}. */
-    synchronized void retire(String cause, Runnable stopListener) {
+    synchronized void retireStream(String cause, Runnable stopListener) {
         isRetired = true;
         long delayNanos = 0;
         for (StreamChannel channel : channels) {

@@ -50,7 +50,7 @@ final class ClusterReporter {
     record Report(
             String clusterId,
             String nodeId,
-            Verdict verdict,
+            HealthStatus verdict,
             int shardCount,
             List<NodeRow> nodes,
             Map<String, Long> mutationCounts,
@@ -202,7 +202,8 @@ final class ClusterReporter {
         return new Report(
                 cluster.getClusterId(),
                 cluster.getResponderId(),
-                Verdict.evaluateCluster(nodes, cluster.getShardsCount(), samples, Symptoms.mergeActivities(activities)),
+                HealthStatus.evaluateCluster(
+                        nodes, cluster.getShardsCount(), samples, HealthSignals.mergeActivities(activities)),
                 cluster.getShardsCount(),
                 nodes,
                 mutationCounts,

@@ -301,9 +301,9 @@ public final class Coordinator {
         if (placement.isInLeaderSet(nodeId)) {
             evictor.evictImpairedNode(placement);
         }
-        Predicate<String> isJudged = id -> rank == 0 || placement.getPlannerRank(id) == 0;
-        evictor.evictOutlier(placement, isJudged);
-        evictor.evictNodesWithPartialStoreLoss(placement, isJudged);
+        Predicate<String> isMonitored = id -> rank == 0 || placement.getPlannerRank(id) == 0;
+        evictor.evictOutlier(placement, isMonitored);
+        evictor.evictNodesWithPartialStoreLoss(placement, isMonitored);
         long nowMillis = loop.getUptimeMillis();
         lastCompleteMillis = placement.hasLeaderOutsideSet() ? lastCompleteMillis : nowMillis;
         // Until a failover has ended, the weights do not show where shards are missing.

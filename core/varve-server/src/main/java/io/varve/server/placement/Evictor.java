@@ -33,7 +33,7 @@ final class Evictor {
     private static final long MAX_COMMON_IMPAIRMENT_MILLIS = 60_000;
 
     /** The time in which the planner's moves must relieve an overloaded outlier. */
-    private static final long RELIEF_TIMEOUT_MILLIS = 5000;
+    private static final long REBALANCE_TIMEOUT_MILLIS = 5000;
 
     private static final long RETRY_MILLIS = 500;
 
@@ -91,7 +91,7 @@ final class Evictor {
             // takeover.
             boolean isDue = (placement.hasCommonStoreFault() && placement.getCapacity(id) > 0)
                     ? nowMillis - startMillis >= MAX_COMMON_IMPAIRMENT_MILLIS
-                    : hasRoom(placement, ids.size()) || nowMillis - startMillis >= MAX_IMPAIRMENT_MILLIS;
+                    : isWithinEvictionLimit(placement, ids.size()) || nowMillis - startMillis >= MAX_IMPAIRMENT_MILLIS;
             if (isDue) {
                 evictAfterStoreCheck(
                         id, "it cannot write to the store", Heartbeat.RECOVERY_MILLIS, () -> view.isStoreImpaired(id));
@@ -100,11 +100,11 @@ final class Evictor {
     }
 
     /**
-     * Evicts the leaders that pass {@code isJudged}, and have long failed to use a part of the store that works for this node.
+     * Evicts the leaders that pass {@code isMonitored}, and have long failed to use a part of the store that works for this node.
      * Failing listings or writes alone do not justify an overload of the remaining nodes, or the risk that those cannot take
      * over, so the {@link ShardEvacuator} handles those cases. {@link #evictImpairedNode} judges a total loss.
      */
-    void evictNodesWithPartialStoreLoss(Placement placement, Predicate<String> isJudged) {
+    void evictNodesWithPartialStoreLoss(Placement placement, Predicate<String> isMonitored) {
         if (placement.hasCommonStoreFault()) {
             return;
         }
@@ -115,10 +115,10 @@ final class Evictor {
             String id = entry.node.getId();
             if (entry.partialStoreLossMillis >= MAX_PARTIAL_STORE_LOSS_MILLIS
                     && placement.getNodeWeight(id) > 0
-                    && isJudged.test(id)
+                    && isMonitored.test(id)
                     && !view.isStoreImpaired(id)
                     && ((!entry.failsOnlyListingsOrWrites() && hasUnaffectedNode())
-                            || hasRoom(placement, affectedEntries.size()))) {
+                            || isWithinEvictionLimit(placement, affectedEntries.size()))) {
                 evictNode(id, entry.describeStoreLoss());
             }
         }
@@ -131,25 +131,28 @@ final class Evictor {
                         entry.isCurrent() && !entry.reportsStoreFault() && !view.isEvicted(entry.node.getId()));
     }
 
-    private static boolean hasRoom(Placement placement, int sickCount) {
+    private static boolean isWithinEvictionLimit(Placement placement, int unhealthyCount) {
         int evictedCount = placement.countEvictedNodes();
-        return sickCount + evictedCount
+        return unhealthyCount + evictedCount
                 <= Math.max(1, (placement.getLeaderSet().getMembers().size() + evictedCount) / NODES_PER_EVICTION);
     }
 
     /**
-     * Evicts the worst outlier that passes {@code isJudged}, if few nodes are like it or overloaded. The load of a saturated
+     * Evicts the worst outlier that passes {@code isMonitored}, if few nodes are like it or overloaded. The load of a saturated
      * node would slow its standbys as much, so the planner first gets time to spread that load.
      */
-    void evictOutlier(Placement placement, Predicate<String> isJudged) {
+    void evictOutlier(Placement placement, Predicate<String> isMonitored) {
         List<NodeReports.Entry> outliers = reports.getEntries().stream()
                 .filter(entry -> entry.outlierMillis > 0 || entry.overloadedMillis > 0)
                 .toList();
-        if (outliers.isEmpty() || placement.hasCommonStoreFault() || !hasRoom(placement, outliers.size())) {
+        if (outliers.isEmpty()
+                || placement.hasCommonStoreFault()
+                || !isWithinEvictionLimit(placement, outliers.size())) {
             return;
         }
         outliers.stream()
-                .filter(entry -> placement.getNodeWeight(entry.node.getId()) > 0 && isJudged.test(entry.node.getId()))
+                .filter(entry ->
+                        placement.getNodeWeight(entry.node.getId()) > 0 && isMonitored.test(entry.node.getId()))
                 .filter(entry -> !entry.isMeasuringLink() && entry.getDelayMillis() > reports.getPeerDelayMillis(entry))
                 .filter(entry -> isEvictionDue(entry, placement))
                 .max(Comparator.comparingLong(NodeReports.Entry::getDelayMillis))
@@ -162,12 +165,12 @@ final class Evictor {
      */
     private boolean isEvictionDue(NodeReports.Entry entry, Placement placement) {
         String id = entry.node.getId();
-        boolean hasReliefFailed = entry.outlierMillis >= entry.getReliefDelayMillis() + RELIEF_TIMEOUT_MILLIS;
+        boolean hasRebalanceFailed = entry.outlierMillis >= entry.getRebalanceDelayMillis() + REBALANCE_TIMEOUT_MILLIS;
         if (placement.hasFarMoreLoadThanPeers(id)) {
-            return hasReliefFailed && newestEpochAges.applyAsLong(id) >= Planner.STAY_MILLIS;
+            return hasRebalanceFailed && newestEpochAges.applyAsLong(id) >= Planner.STAY_MILLIS;
         }
         // A handover to a spare stops no stream, and a wrong guess costs little. So the planner tries that first.
-        return hasReliefFailed || (entry.degradedMillis >= MIN_OUTLIER_MILLIS && !placement.usesSparesAsStandbys());
+        return hasRebalanceFailed || (entry.degradedMillis >= MIN_OUTLIER_MILLIS && !placement.usesSparesAsStandbys());
     }
 
     private void evictOutlier(NodeReports.Entry entry) {

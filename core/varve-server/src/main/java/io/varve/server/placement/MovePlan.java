@@ -26,7 +26,7 @@ import java.util.function.IntPredicate;
  * to them. It serves all targets at once, with half of a node's load each, and even its recently moved shards leave. Once all
  * leaders are about equally far above their capacities, none is urgent, so a saturated cluster comes to rest.
  *
- * <p>Capacities are only estimates, and hosts differ. So a <em>strained</em> leader gives half of its load to a calm spare, and a faulty one all, whatever
+ * <p>Capacities are only estimates, and hosts differ. So a <em>strained</em> leader gives half of its load to a spare with a low load, and a faulty one all, whatever
  * the goal. That needs none of the caution above, because the spare has no other load to lose.
  *
  * @param leaders the nodes that should lead
@@ -55,13 +55,13 @@ record MovePlan(
     private static final int MAX_BACKLOG_FACTOR = 2;
 
     /** An overloaded node keeps this fraction of its weight. */
-    private static final double RELIEF_FACTOR = 0.8;
+    private static final double REBALANCE_FACTOR = 0.8;
 
     /** What a node's reports say about it. */
     enum Condition {
         /** It has sent no recent report. */
         UNKNOWN,
-        CALM,
+        LOW_LOAD,
         /** It is cold, or its work waits. */
         BUSY,
         /** Its work has waited for so long that it should give shards away. */
@@ -69,7 +69,7 @@ record MovePlan(
     }
 
     /** The part of a node's load that a spare would serve better. */
-    enum Relief {
+    enum Rebalance {
         NONE,
         HALF,
         ALL
@@ -80,7 +80,11 @@ record MovePlan(
      * @param mayHaveBacklog whether several nodes were overloaded recently, so that the clients' backlog may raise its load
      */
     record NodeStatus(
-            Condition condition, boolean acceptsShards, boolean isMoving, boolean mayHaveBacklog, Relief relief) {}
+            Condition condition,
+            boolean acceptsShards,
+            boolean isMoving,
+            boolean mayHaveBacklog,
+            Rebalance rebalance) {}
 
     record Move(NodeDescriptor donor, NodeDescriptor target, List<ShardLeader> shards) {}
 
@@ -104,11 +108,11 @@ record MovePlan(
                 usedIds.addAll(List.of(pair.donor().getId(), pair.target().getId()));
             }
         });
-        addReliefMoves(moves, usedIds);
+        addRebalanceMoves(moves, usedIds);
         return moves;
     }
 
-    private void addReliefMoves(List<Move> moves, Set<String> usedIds) {
+    private void addRebalanceMoves(List<Move> moves, Set<String> usedIds) {
         Iterator<NodeDescriptor> spares = placement.getLeaderSet().getSpares().stream()
                 .map(Member::getNode)
                 .filter(node -> mayReceive(node.getId(), usedIds))
@@ -116,8 +120,11 @@ record MovePlan(
         for (Member member : leaders) {
             String id = member.getNode().getId();
             NodeStatus status = statuses.apply(id);
-            if (status.relief() != Relief.NONE && !status.isMoving() && !usedIds.contains(id) && spares.hasNext()) {
-                List<ShardLeader> shards = selectRelief(id, status.relief());
+            if (status.rebalance() != Rebalance.NONE
+                    && !status.isMoving()
+                    && !usedIds.contains(id)
+                    && spares.hasNext()) {
+                List<ShardLeader> shards = selectRebalance(id, status.rebalance());
                 if (!shards.isEmpty()) {
                     moves.add(new Move(member.getNode(), spares.next(), shards));
                 }
@@ -126,12 +133,12 @@ record MovePlan(
     }
 
     /** The heaviest shard stays while there are others. Alone, it tries another host, unless it has just come from one or would fill any. */
-    private List<ShardLeader> selectRelief(String donorId, Relief relief) {
+    private List<ShardLeader> selectRebalance(String donorId, Rebalance rebalance) {
         List<ShardLeader> shards = placement.getShards().stream()
                 .filter(shard -> shard.getNode().getId().equals(donorId))
                 .sorted(Comparator.comparingLong(placement::getWeight).reversed())
                 .toList();
-        if (relief == Relief.ALL) {
+        if (rebalance == Rebalance.ALL) {
             return shards;
         }
         if (shards.size() == 1) {
@@ -159,7 +166,7 @@ record MovePlan(
             NodeStatus status = statuses.apply(id);
             long limit = status.acceptsShards() || status.isMoving()
                     ? Long.MAX_VALUE
-                    : (long) ((double) placement.getNodeWeight(id) * (isOverloaded(id) ? RELIEF_FACTOR : 1));
+                    : (long) ((double) placement.getNodeWeight(id) * (isOverloaded(id) ? REBALANCE_FACTOR : 1));
             balancer.addNode(member.getNode(), placement.getCapacity(id), limit, 0);
         }
         for (ShardLeader shard : placement.getShards()) {
@@ -197,7 +204,7 @@ record MovePlan(
         return status.acceptsShards() && !status.isMoving() && !usedIds.contains(id);
     }
 
-    /** A calm donor may start moves to several targets at once. */
+    /** A donor with a low load may start moves to several targets at once. */
     private boolean mayDonate(Pair pair, Set<String> usedIds) {
         String id = pair.donor().getId();
         NodeStatus status = statuses.apply(id);
@@ -212,7 +219,7 @@ record MovePlan(
         return isUrgent(id)
                 || (!status.isMoving()
                         && !followsBacklog
-                        && (status.condition() == Condition.CALM || !usedIds.contains(id)));
+                        && (status.condition() == Condition.LOW_LOAD || !usedIds.contains(id)));
     }
 
     /** Far below its capacity, a node's load may double with each move. */

@@ -18,7 +18,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Polls nodes for their reports, and tracks for how long each has been calm, overloaded or an outlier. Confined to the control loop. */
+/** Polls nodes for their reports, and tracks for how long each has had a low load, an overload or an outlying delay. Confined to the control loop. */
 final class NodeReports {
     private static final long POLL_INTERVAL_MILLIS = 150;
 
@@ -48,7 +48,7 @@ final class NodeReports {
     private static final int STARVATION_WEIGHT = 2;
 
     /** Outlasts the backlog of a takeover. */
-    static final long MIN_RELIEF_DELAY_MILLIS = 3000;
+    static final long MIN_REBALANCE_DELAY_MILLIS = 3000;
 
     /** A leader with this wait has a p99 of several store writes, and no room for a burst. */
     private static final long STRAIN_WAIT_NANOS = ThreadPressure.HIGH_NANOS / 2;
@@ -56,10 +56,10 @@ final class NodeReports {
     /** Outlasts the backlog of most takeovers. */
     private static final long MIN_STRAIN_MILLIS = 1500;
 
-    /** Some spares are not calm, because their hosts are busy too. */
+    /** Some spares lack a low load, because their hosts are busy too. */
     private static final int POLLED_SPARES_PER_STRAINED_LEADER = 2;
 
-    private static final long MAX_RELIEF_DELAY_MILLIS = 18_000;
+    private static final long MAX_REBALANCE_DELAY_MILLIS = 18_000;
 
     /** The mean of a shard's load needs about this long to forget a backlog. */
     private static final long LOAD_DECAY_MILLIS = 6000;
@@ -67,7 +67,7 @@ final class NodeReports {
     /** What is known of one node. Each duration is 0 unless its condition holds now. */
     final class Entry {
         final NodeDescriptor node;
-        private long calmMillis;
+        private long lowLoadMillis;
         long overloadedMillis;
         long outlierMillis;
 
@@ -105,16 +105,16 @@ final class NodeReports {
             return loop.getUptimeMillis() - replyMillis < MAX_AGE_MILLIS;
         }
 
-        /** Returns whether it has warmed up, and has been calm for {@code minMillis}. The two may overlap. */
-        boolean isWarmAndCalm(long minMillis) {
-            return report.getWarm() && calmMillis >= minMillis;
+        /** Returns whether it has warmed up, and has had a low load for {@code minMillis}. The two may overlap. */
+        boolean isWarmWithLowLoad(long minMillis) {
+            return report.getWarm() && lowLoadMillis >= minMillis;
         }
 
         /** Returns how long it is saturated before it gives shards away. An overload of many nodes probably passes, and moves would add to it. */
-        long getReliefDelayMillis() {
+        long getRebalanceDelayMillis() {
             return (long) Math.min(
-                    MAX_RELIEF_DELAY_MILLIS,
-                    MIN_RELIEF_DELAY_MILLIS * Math.pow(2, Math.max(0, (double) peakOverloadedCount - 1)));
+                    MAX_REBALANCE_DELAY_MILLIS,
+                    MIN_REBALANCE_DELAY_MILLIS * Math.pow(2, Math.max(0, (double) peakOverloadedCount - 1)));
         }
 
         /** Returns whether an idle node would serve a part of its load better. That holds well before it is saturated. */
@@ -234,7 +234,7 @@ final class NodeReports {
             boolean hasPartialStoreLoss = isCurrent() && (readCheck.isConfirmed() || writeCheck.isConfirmed());
             partialStoreLossMillis = hasPartialStoreLoss ? partialStoreLossMillis + elapsedMillis : 0;
             // On hosts that other programs keep busy, even idle nodes wait.
-            boolean isCalm = isCurrent()
+            boolean hasLowLoad = isCurrent()
                     && !isOutlier
                     && !hasStoreLoss()
                     && !isOverloaded
@@ -262,7 +262,7 @@ final class NodeReports {
             boolean isStrained = isOutlier || isOverloaded || (hasLoad && hasThreadWait());
             strainedMillis = Longs.constrainToRange(
                     strainedMillis + (isStrained ? elapsedMillis : -elapsedMillis), 0, MIN_STRAIN_MILLIS);
-            calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
+            lowLoadMillis = hasLowLoad ? lowLoadMillis + elapsedMillis : 0;
         }
     }
 

@@ -11,7 +11,7 @@ import io.varve.server.membership.ControlLoop;
 import io.varve.server.placement.MovePlan.Condition;
 import io.varve.server.placement.MovePlan.Move;
 import io.varve.server.placement.MovePlan.NodeStatus;
-import io.varve.server.placement.MovePlan.Relief;
+import io.varve.server.placement.MovePlan.Rebalance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 final class Planner {
     private static final Logger LOGGER = LoggerFactory.getLogger(Planner.class);
 
-    /** How long a node must be calm before it receives shards, and again after each move. */
-    private static final long CALM_MILLIS = 500;
+    /** How long a node must have a low load before it receives shards, and again after each move. */
+    private static final long MIN_LOW_LOAD_MILLIS = 500;
 
     /** How long a moved shard stays, and a leader is surplus before it becomes a spare. */
     static final long STAY_MILLIS = 60_000;
@@ -41,7 +41,7 @@ final class Planner {
     private static final long FAILOVER_MILLIS = 1500;
 
     /** Links are then about three quarters full on average. Those that are saturated differ from moment to moment. */
-    private static final double MAX_RELIEF_UTILIZATION = 1.5;
+    private static final double MAX_REBALANCE_UTILIZATION = 1.5;
 
     /** A new leader answers late while its clients connect and its code is compiled. The next spare would do the same. */
     private static final long WARM_UP_MILLIS = 15_000;
@@ -107,7 +107,7 @@ final class Planner {
     private List<Member> selectLeaders(Placement placement) {
         long nowMillis = loop.getUptimeMillis();
         LeaderSet leaderSet = placement.getLeaderSet();
-        if (reports.countSaturatedNodes(NodeReports.MIN_RELIEF_DELAY_MILLIS) > 0
+        if (reports.countSaturatedNodes(NodeReports.MIN_REBALANCE_DELAY_MILLIS) > 0
                 || leaderSet.getRequiredMembers().size()
                         == leaderSet.getMembers().size()) {
             surplusMillis = Math.max(surplusMillis, nowMillis + STAY_MILLIS);
@@ -120,27 +120,27 @@ final class Planner {
         // Even a cold process can serve idle shards.
         boolean acceptsShards = placement.isIdle()
                 ? !placement.hasStoreFault(id) || (entry != null && entry.isCurrent() && !entry.hasStoreLoss())
-                : entry != null && entry.isWarmAndCalm(CALM_MILLIS) && hasNoHold(id);
+                : entry != null && entry.isWarmWithLowLoad(MIN_LOW_LOAD_MILLIS) && hasNoHold(id);
         return new NodeStatus(
                 getCondition(id, placement),
                 acceptsShards,
                 movingIds.contains(id),
                 entry != null && entry.peakOverloadedCount > 1,
-                entry == null ? Relief.NONE : selectRelief(entry, placement));
+                entry == null ? Rebalance.NONE : selectRebalance(entry, placement));
     }
 
-    private Relief selectRelief(NodeReports.Entry entry, Placement placement) {
+    private Rebalance selectRebalance(NodeReports.Entry entry, Placement placement) {
         String id = entry.node.getId();
         if (placement.hasCommonStoreFault() && !entry.hasThreadWait()) {
-            return Relief.NONE;
+            return Rebalance.NONE;
         }
         if ((entry.degradedMillis >= Evictor.MIN_OUTLIER_MILLIS || placement.hasSpareWithLessSteal(id))
                 && placement.usesSparesAsStandbys()
                 && !placement.hasFarMoreLoadThanPeers(id)
                 && newestEpochAges.applyAsLong(id) >= WARM_UP_MILLIS) {
-            return Relief.ALL;
+            return Rebalance.ALL;
         }
-        return entry.isStrained() ? Relief.HALF : Relief.NONE;
+        return entry.isStrained() ? Rebalance.HALF : Rebalance.NONE;
     }
 
     private Condition getCondition(String id, Placement placement) {
@@ -148,11 +148,11 @@ final class Planner {
         if (entry == null || !entry.isCurrent()) {
             return Condition.UNKNOWN;
         }
-        boolean areAllLinksFull = entry.isLimitedByLink() && placement.getMeanUtilization() > MAX_RELIEF_UTILIZATION;
-        if (entry.saturatedMillis >= entry.getReliefDelayMillis() && !areAllLinksFull) {
+        boolean areAllLinksFull = entry.isLimitedByLink() && placement.getMeanUtilization() > MAX_REBALANCE_UTILIZATION;
+        if (entry.saturatedMillis >= entry.getRebalanceDelayMillis() && !areAllLinksFull) {
             return Condition.OVERLOADED;
         }
-        return entry.isWarmAndCalm(1) ? Condition.CALM : Condition.BUSY;
+        return entry.isWarmWithLowLoad(1) ? Condition.LOW_LOAD : Condition.BUSY;
     }
 
     private boolean hasNoHold(String id) {
@@ -190,7 +190,7 @@ final class Planner {
                 }
             }
             // The reports need this long to show the effect.
-            loop.schedule(isIdle && response.getPeer().getAccepted() ? 0 : CALM_MILLIS, () -> {
+            loop.schedule(isIdle && response.getPeer().getAccepted() ? 0 : MIN_LOW_LOAD_MILLIS, () -> {
                 List.of(donorId, targetId).forEach(movingIds::remove);
             });
         });

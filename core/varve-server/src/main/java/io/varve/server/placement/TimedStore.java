@@ -3,7 +3,7 @@ package io.varve.server.placement;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Ints;
-import io.varve.engine.store.OvertakingDetector;
+import io.varve.engine.store.ReorderingDetector;
 import io.varve.server.membership.ControlLoop;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ForwardingObjectStore;
@@ -28,7 +28,7 @@ public final class TimedStore extends ForwardingObjectStore {
     private final ObjectStore store;
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
-    private final OvertakingDetector overtaking = new OvertakingDetector(0);
+    private final ReorderingDetector reorderingDetector = new ReorderingDetector(0);
     private final LinkMeter linkMeter = new LinkMeter();
 
     // Guarded by this.
@@ -78,7 +78,7 @@ public final class TimedStore extends ForwardingObjectStore {
     private synchronized void addSample(long startMillis, int byteCount, WriteResult result) {
         long nowMillis = loop.getUptimeMillis();
         lastAppliedMillis = result instanceof WriteResult.Applied ? nowMillis : lastAppliedMillis;
-        if (overtaking.recordWrite(
+        if (reorderingDetector.recordWrite(
                 byteCount, MILLISECONDS.toNanos(startMillis), MILLISECONDS.toNanos(nowMillis - startMillis))) {
             return;
         }

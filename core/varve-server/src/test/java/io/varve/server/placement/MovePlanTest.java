@@ -24,8 +24,8 @@ class MovePlanTest {
     private static final int MIN_LEADER_COUNT = 8;
     private static final int BYTE_LOAD_PER_COMMIT = 4;
     private static final int FULL_RATE = 40_000;
-    private static final NodeStatus CALM_STATUS =
-            new NodeStatus(Condition.CALM, true, false, false, MovePlan.Relief.NONE);
+    private static final NodeStatus LOW_LOAD_STATUS =
+            new NodeStatus(Condition.LOW_LOAD, true, false, false, MovePlan.Rebalance.NONE);
 
     private final List<Member> members = new ArrayList<>();
     private final List<ShardLeader> shards = new ArrayList<>();
@@ -139,7 +139,7 @@ class MovePlanTest {
     private void applyRound() {
         Placement placement = computePlacement();
         MovePlan plan = new MovePlan(
-                placement, placement.getLeaderSet().getMembers(), id -> CALM_STATUS, movedShards::get, Map.of());
+                placement, placement.getLeaderSet().getMembers(), id -> LOW_LOAD_STATUS, movedShards::get, Map.of());
         for (MovePlan.Move move : plan.computeMoves()) {
             for (ShardLeader shard : move.shards()) {
                 shards.set(

@@ -278,7 +278,7 @@ public final class MutationOperation implements Operation, Waiter {
             step.startDeadlineTimer();
             context.router().getEndpointCheck().verifyEndpoints().thenAccept(result -> {
                 if (result.hasFailure()) {
-                    step.finish(result);
+                    step.completeResponse(result);
                 } else {
                     starter.accept(step);
                 }

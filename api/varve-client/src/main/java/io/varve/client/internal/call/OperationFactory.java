@@ -83,7 +83,7 @@ public final class OperationFactory {
         if (localFailure == null) {
             retryLoop.start();
         } else {
-            retryLoop.finish(localFailure);
+            retryLoop.completeResponse(localFailure);
         }
         return retryLoop;
     }

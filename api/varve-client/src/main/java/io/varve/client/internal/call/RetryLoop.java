@@ -123,7 +123,7 @@ final class RetryLoop implements Operation, Window.Sender {
     @Override
     public void evict(Response failure) {
         isEvicted = true;
-        finish(failure);
+        completeResponse(failure);
     }
 
     boolean isEvicted() {
@@ -137,24 +137,24 @@ final class RetryLoop implements Operation, Window.Sender {
 
     /** Enforces the deadline of a request that will {@link #start} later. */
     void startDeadlineTimer() {
-        advance(false);
+        advanceState(false);
     }
 
     void start() {
-        advance(true);
+        advanceState(true);
     }
 
     @Override
     public void wakeUp() {
-        advance(false);
+        advanceState(false);
     }
 
     @Override
     public void abort(String reason) {
-        finish(Failures.newResponse(FailureCode.ABORTED, reason));
+        completeResponse(Failures.newResponse(FailureCode.ABORTED, reason));
     }
 
-    void finish(Response result) {
+    void completeResponse(Response result) {
         Response finalResponse;
         synchronized (this) {
             isFinished = true;
@@ -166,7 +166,7 @@ final class RetryLoop implements Operation, Window.Sender {
     }
 
     /** Finishes or sends an attempt if either is due, and sets the timer. */
-    private void advance(boolean isStarting) {
+    private void advanceState(boolean isStarting) {
         DeadlineQueue deadlines = context.deadlines();
         Response result;
         Attempt attempt = null;
@@ -195,7 +195,7 @@ final class RetryLoop implements Operation, Window.Sender {
             sendAttempt(attempt);
         }
         if (result != null) {
-            finish(result);
+            completeResponse(result);
         } else if (deadlines.isClosed()) {
             abort(DeadlineQueue.CLOSED_REASON);
         }
@@ -279,7 +279,7 @@ final class RetryLoop implements Operation, Window.Sender {
             recordCreditResponse(attempt, result);
             wakeUp();
         } else if (recordResponse(attempt, result)) {
-            finish(result);
+            completeResponse(result);
         } else {
             wakeUp();
         }

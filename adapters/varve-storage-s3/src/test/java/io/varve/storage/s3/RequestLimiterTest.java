@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class ConcurrencyLimiterTest {
-    private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(1);
+class RequestLimiterTest {
+    private final RequestLimiter limiter = new RequestLimiter(1);
     private final List<String> started = new ArrayList<>();
 
     @Test

@@ -7,14 +7,14 @@ import java.util.concurrent.TimeUnit;
  * Recognizes a write that was answered long after later writes of about its size. Its key was slow, so its latency says
  * nothing about the store or the link. Thread-safe.
  */
-public final class OvertakingDetector {
+public final class ReorderingDetector {
     /** A write is fast within this time, and overtakes the writes that started twice as long before it. */
     private static final long FAST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** When the latest fast write started, by the bit length of its size. */
     private final long[] fastStartNanos = new long[Integer.SIZE];
 
-    public OvertakingDetector(long nowNanos) {
+    public ReorderingDetector(long nowNanos) {
         Arrays.fill(fastStartNanos, nowNanos);
     }
 

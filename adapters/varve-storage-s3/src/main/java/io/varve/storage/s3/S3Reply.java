@@ -8,4 +8,4 @@ import io.netty.handler.codec.http.HttpHeaders;
  *
  * @param body an unpooled heap buffer, which needs no release
  */
-record HttpReply(int status, HttpHeaders headers, ByteBuf body) {}
+record S3Reply(int status, HttpHeaders headers, ByteBuf body) {}

@@ -13,7 +13,7 @@ import java.util.function.Function;
  * Frees the storage of expired versions and dropped databases. A round deletes their index entries, copies the remaining
  * blocks out of the objects that they shared, and runs the {@link Eraser}. Confined to the shard's event loop.
  */
-public final class Releaser {
+public final class Reclaimer {
     /** A large database continues in the next round, so that it does not delay the erasure of the others. */
     private static final int MAX_STEPS_PER_DATABASE = 10_000;
 
@@ -26,7 +26,7 @@ public final class Releaser {
     private byte[] nextDeferralKey = new byte[0];
     private int stepCount;
 
-    public Releaser(ReclaimContext context, Eraser eraser) {
+    public Reclaimer(ReclaimContext context, Eraser eraser) {
         this.context = context;
         this.eraser = eraser;
     }

@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /** The health of the whole cluster, with its reasons, the most severe first. */
-record Verdict(Level level, List<String> reasons) {
+record HealthStatus(Level level, List<String> reasons) {
     enum Level {
         HEALTHY,
         /** Every shard commits, but a node or some commits have trouble. */
@@ -22,7 +22,8 @@ record Verdict(Level level, List<String> reasons) {
     private static final Set<String> STORE_CHECKS = Set.of("store", "latency");
     private static final long RECENT_DEPARTURE_SECONDS = 300;
 
-    static Verdict evaluateCluster(List<NodeRow> nodes, int shardCount, List<ChartSample> samples, Symptoms symptoms) {
+    static HealthStatus evaluateCluster(
+            List<NodeRow> nodes, int shardCount, List<ChartSample> samples, HealthSignals signals) {
         List<String> failures = new ArrayList<>();
         List<String> warnings = new ArrayList<>();
         int leaderlessCount =
@@ -30,7 +31,7 @@ record Verdict(Level level, List<String> reasons) {
         if (leaderlessCount > 0) {
             failures.add(leaderlessCount + " of " + shardCount + " shards have no leader");
         }
-        boolean blamesStore = addStoreProblem(nodes, symptoms, failures, warnings);
+        boolean blamesStore = addStoreProblem(nodes, signals, failures, warnings);
         for (NodeRow node : nodes) {
             if (blamesStore
                     && STORE_CHECKS.containsAll(node.failedChecks())
@@ -50,17 +51,17 @@ record Verdict(Level level, List<String> reasons) {
             }
         }
 
-        if (symptoms.failedReadShare() > MAX_UNAVAILABLE_SHARE) {
-            (symptoms.failedReadShare() > FAILING_READ_SHARE ? failures : warnings)
-                    .add(formatPercent(symptoms.failedReadShare()) + " of block reads fail");
+        if (signals.failedReadShare() > MAX_UNAVAILABLE_SHARE) {
+            (signals.failedReadShare() > FAILING_READ_SHARE ? failures : warnings)
+                    .add(formatPercent(signals.failedReadShare()) + " of block reads fail");
         }
-        symptoms.lostHistoryShards()
+        signals.lostHistoryShards()
                 .forEach(shard -> warnings.add("Shard " + shard
                         + " lacks a log position that a client has seen, so the store may have lost commits"));
-        symptoms.checkpointStallSeconds()
+        signals.checkpointStallSeconds()
                 .forEach((shard, seconds) -> warnings.add(
                         "Shard " + shard + " has not finished a checkpoint for " + seconds + " s, so the log grows"));
-        if (symptoms.isLogRedundancyReduced()) {
+        if (signals.isLogRedundancyReduced()) {
             warnings.add("A log store has failed, and the log has not regained full redundancy");
         }
         List<ChartSample> recent = samples.subList(Math.max(0, samples.size() - RECENT_SAMPLE_COUNT), samples.size());
@@ -76,12 +77,12 @@ record Verdict(Level level, List<String> reasons) {
         }
         Level level = !failures.isEmpty() ? Level.FAILING : warnings.isEmpty() ? Level.HEALTHY : Level.DEGRADED;
         failures.addAll(warnings);
-        return new Verdict(level, failures);
+        return new HealthStatus(level, failures);
     }
 
     /** Returns whether the store explains failed store checks: it throttles, or no node of several can write to it. */
     private static boolean addStoreProblem(
-            List<NodeRow> nodes, Symptoms symptoms, List<String> failures, List<String> warnings) {
+            List<NodeRow> nodes, HealthSignals signals, List<String> failures, List<String> warnings) {
         List<NodeRow> answering = nodes.stream()
                 .filter(node -> node.state() == NodeRow.State.READY || node.state() == NodeRow.State.NOT_READY)
                 .toList();
@@ -89,8 +90,8 @@ record Verdict(Level level, List<String> reasons) {
                 .filter(node -> node.failedChecks().contains("store"))
                 .toList();
         List<String> problems = stalled.stream().anyMatch(node -> node.shardCount() > 0) ? failures : warnings;
-        if (symptoms.throttledShare() > MAX_UNAVAILABLE_SHARE) {
-            problems.add(0, "The store throttles " + formatPercent(symptoms.throttledShare()) + " of requests");
+        if (signals.throttledShare() > MAX_UNAVAILABLE_SHARE) {
+            problems.add(0, "The store throttles " + formatPercent(signals.throttledShare()) + " of requests");
             return true;
         }
         if (stalled.size() > 1 && stalled.size() == answering.size()) {

@@ -18,7 +18,7 @@ import java.util.function.ToDoubleFunction;
  * @param checkpointStallSeconds by shard, for those whose checkpoint is overdue
  * @param lostHistoryShards those whose log lacks a position that a client has seen (R44)
  */
-record Symptoms(
+record HealthSignals(
         double failedReadShare,
         double throttledShare,
         Map<Integer, Integer> checkpointStallSeconds,
@@ -27,7 +27,7 @@ record Symptoms(
     /** A read fails only after its retries, so a few seconds can pass without an answer. */
     private static final int SAMPLE_COUNT = 10;
 
-    static Symptoms mergeActivities(List<NodeActivity> activities) {
+    static HealthSignals mergeActivities(List<NodeActivity> activities) {
         List<ActivitySample> recent = new ArrayList<>();
         Map<Integer, Integer> stalls = new TreeMap<>();
         Set<Integer> lostHistoryShards = new TreeSet<>();
@@ -37,7 +37,7 @@ record Symptoms(
             stalls.putAll(activity.getCheckpointStallSecondsMap());
             lostHistoryShards.addAll(activity.getLostHistoryShardsList());
         }
-        return new Symptoms(
+        return new HealthSignals(
                 computeShare(recent, ActivitySample::getFailedBlockReadRate, ActivitySample::getBlockReadRate),
                 computeShare(recent, ActivitySample::getThrottledRequestRate, ActivitySample::getStoreRequestRate),
                 stalls,

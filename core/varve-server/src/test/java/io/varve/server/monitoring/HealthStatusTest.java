@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.protocol.v1.ActivitySample;
 import io.varve.protocol.v1.NodeActivity;
+import io.varve.server.monitoring.HealthStatus.Level;
 import io.varve.server.monitoring.NodeRow.State;
-import io.varve.server.monitoring.Verdict.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class VerdictTest {
+class HealthStatusTest {
     @Test
     void shardsWithoutAWorkingLeaderAreFailing() {
         assertThat(evaluateCluster(List.of(newRow(State.READY, 4)), 6, List.of()))
-                .isEqualTo(new Verdict(Level.FAILING, List.of("2 of 6 shards have no leader")));
+                .isEqualTo(new HealthStatus(Level.FAILING, List.of("2 of 6 shards have no leader")));
         assertThat(evaluateCluster(List.of(newRow(State.READY, 4), newRow(State.UNRESPONSIVE, 2)), 6, List.of()))
-                .isEqualTo(new Verdict(Level.FAILING, List.of("Node host:1 does not answer")));
+                .isEqualTo(new HealthStatus(Level.FAILING, List.of("Node host:1 does not answer")));
     }
 
     @Test
@@ -32,7 +32,7 @@ class VerdictTest {
         List<NodeRow> nodes = List.of(newRow(State.READY, 1));
 
         assertThat(evaluateCluster(nodes, 1, List.of(new ChartSample(0, 90, 0, 0, 10, 40.0, 60.0))))
-                .isEqualTo(new Verdict(Level.DEGRADED, List.of("10% of attempts are shed or uncertain")));
+                .isEqualTo(new HealthStatus(Level.DEGRADED, List.of("10% of attempts are shed or uncertain")));
         assertThat(evaluateCluster(nodes, 1, List.of(new ChartSample(0, 90, 0, 10, 0, 40.0, 60.0)))
                         .level())
                 .isEqualTo(Level.HEALTHY);
@@ -42,18 +42,18 @@ class VerdictTest {
     void failingReadsAndStalledCheckpointsAreReported() {
         assertThat(evaluateActivity(
                         ActivitySample.newBuilder().setBlockReadRate(4).setFailedBlockReadRate(4), Map.of()))
-                .isEqualTo(new Verdict(Level.FAILING, List.of("100% of block reads fail")));
+                .isEqualTo(new HealthStatus(Level.FAILING, List.of("100% of block reads fail")));
         assertThat(evaluateActivity(ActivitySample.newBuilder().setBlockReadRate(4), Map.of(3, 45)))
-                .isEqualTo(new Verdict(
+                .isEqualTo(new HealthStatus(
                         Level.DEGRADED, List.of("Shard 3 has not finished a checkpoint for 45 s, so the log grows")));
     }
 
     @Test
     void shardWithLostHistoryIsNamedButDoesNotFailTheCluster() {
-        Symptoms symptoms = Symptoms.mergeActivities(
+        HealthSignals signals = HealthSignals.mergeActivities(
                 List.of(NodeActivity.newBuilder().addLostHistoryShards(7).build()));
 
-        Verdict verdict = Verdict.evaluateCluster(List.of(newRow(State.READY, 1)), 1, List.of(), symptoms);
+        HealthStatus verdict = HealthStatus.evaluateCluster(List.of(newRow(State.READY, 1)), 1, List.of(), signals);
 
         assertThat(verdict.level()).isEqualTo(Level.DEGRADED);
         assertThat(verdict.reasons()).singleElement().asString().startsWith("Shard 7 lacks a log position");
@@ -63,10 +63,11 @@ class VerdictTest {
     void troubleOfTheStoreIsNotBlamedOnANode() {
         NodeRow stalled = new NodeRow("id", "host:1", "host:2", State.NOT_READY, List.of("store"), 1, 0);
         List<NodeRow> oneStalled = List.of(stalled, newRow(State.READY, 1));
-        assertThat(Verdict.evaluateCluster(oneStalled, 2, List.of(), new Symptoms(0, 0.4, Map.of(), false, Set.of())))
-                .isEqualTo(new Verdict(Level.FAILING, List.of("The store throttles 40% of requests")));
+        assertThat(HealthStatus.evaluateCluster(
+                        oneStalled, 2, List.of(), new HealthSignals(0, 0.4, Map.of(), false, Set.of())))
+                .isEqualTo(new HealthStatus(Level.FAILING, List.of("The store throttles 40% of requests")));
         assertThat(evaluateCluster(List.of(stalled, stalled), 2, List.of()))
-                .isEqualTo(new Verdict(Level.FAILING, List.of("The store confirms no node's writes")));
+                .isEqualTo(new HealthStatus(Level.FAILING, List.of("The store confirms no node's writes")));
         assertThat(evaluateCluster(oneStalled, 2, List.of()).reasons())
                 .containsExactly("Node host:1 cannot write to the store");
     }
@@ -75,27 +76,27 @@ class VerdictTest {
     void reducedLogRedundancyDegrades() {
         NodeActivity activity =
                 NodeActivity.newBuilder().setIsLogRedundancyReduced(true).build();
-        assertThat(Verdict.evaluateCluster(
+        assertThat(HealthStatus.evaluateCluster(
                                 List.of(newRow(State.READY, 1)),
                                 1,
                                 List.of(),
-                                Symptoms.mergeActivities(List.of(activity)))
+                                HealthSignals.mergeActivities(List.of(activity)))
                         .level())
                 .isEqualTo(Level.DEGRADED);
     }
 
-    private static Verdict evaluateActivity(
+    private static HealthStatus evaluateActivity(
             ActivitySample.Builder sample, Map<Integer, Integer> checkpointStallSeconds) {
         NodeActivity activity = NodeActivity.newBuilder()
                 .addSamples(sample)
                 .putAllCheckpointStallSeconds(checkpointStallSeconds)
                 .build();
-        return Verdict.evaluateCluster(
-                List.of(newRow(State.READY, 1)), 1, List.of(), Symptoms.mergeActivities(List.of(activity)));
+        return HealthStatus.evaluateCluster(
+                List.of(newRow(State.READY, 1)), 1, List.of(), HealthSignals.mergeActivities(List.of(activity)));
     }
 
-    private static Verdict evaluateCluster(List<NodeRow> nodes, int shardCount, List<ChartSample> samples) {
-        return Verdict.evaluateCluster(nodes, shardCount, samples, Symptoms.mergeActivities(List.of()));
+    private static HealthStatus evaluateCluster(List<NodeRow> nodes, int shardCount, List<ChartSample> samples) {
+        return HealthStatus.evaluateCluster(nodes, shardCount, samples, HealthSignals.mergeActivities(List.of()));
     }
 
     private static NodeRow newRow(State state, int shardCount) {

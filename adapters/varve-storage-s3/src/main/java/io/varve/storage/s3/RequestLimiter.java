@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a limited number of requests at a time, and starts the others in order. Thread-safe. */
-final class ConcurrencyLimiter {
+final class RequestLimiter {
     private final Set<Runnable> waitingRequests = new LinkedHashSet<>();
 
     private int freePermitCount;
 
-    ConcurrencyLimiter(int limit) {
+    RequestLimiter(int limit) {
         freePermitCount = limit;
     }
 
