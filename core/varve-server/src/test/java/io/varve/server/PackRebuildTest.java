@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** One node inherits the unsettled blocks of 128 busy shards, while its memory tables use half of their limit. In virtual time. */
+/** One node inherits the unflushed blocks of 128 busy shards, while its memory tables use half of their limit. In virtual time. */
 @Tag("slow")
 @Tag("cpu-bound")
 class PackRebuildTest {

@@ -108,7 +108,7 @@ final class ClusterBackup {
                 : SnapshotRetry.recoverFrom(
                         CorruptObjectException.class,
                         state.image.readStoredObject(pack),
-                        unsettled -> completedFuture(pack)
+                        unflushed -> completedFuture(pack)
                                 .thenComposeAsync(
                                         ignored -> awaitStoredPack(state, pack),
                                         task -> store.getEventLoop().schedule(PACK_POLL_NANOS, task)));

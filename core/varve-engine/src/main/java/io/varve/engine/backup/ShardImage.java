@@ -18,7 +18,7 @@ import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
-import io.varve.engine.log.UnsettledBlocks;
+import io.varve.engine.log.UnflushedBlocks;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
@@ -38,7 +38,7 @@ final class ShardImage {
     final Index index;
     final ShardSnapshot snapshot;
     private final BlockStore blockStore;
-    private final Map<String, Supplier<CompletableFuture<ByteString>>> unsettledPackReaders = new HashMap<>();
+    private final Map<String, Supplier<CompletableFuture<ByteString>>> unflushedPackReaders = new HashMap<>();
     private int openPackSectionCount;
 
     /** Reads the index files of {@code snapshot} from {@code store}. */
@@ -72,18 +72,18 @@ final class ShardImage {
                     root.legacyCheckpoint() == null,
                     "Shard %s still has a log of format version 1; a node of this release must write a checkpoint first",
                     shard);
-            UnsettledBlocks blocks = replica.getUnsettledBlocks();
+            UnflushedBlocks blocks = replica.getUnflushedBlocks();
             ShardSnapshot.Builder snapshot = ShardSnapshot.newBuilder()
                     .setLogPosition(replica.getEndPosition())
                     .setManifest(root.manifest())
                     .setRecords(ByteString.copyFrom(Lists.transform(blocks.sections(), LogSection::getRecords))
                             .concat(BlockRegistry.registerOpenPacks(blocks).toRecords()));
-            List<UnsettledBlocks.Pack> packs = blocks.listPacks();
+            List<UnflushedBlocks.Pack> packs = blocks.listPacks();
             packs.stream()
                     .filter(pack -> !pack.isClosed())
                     .forEach(pack -> snapshot.putOpenPacks(ShardLayout.getPackName(pack.position()), ByteString.EMPTY));
             ShardImage image = new ShardImage(store, transfer.cache(), shard, snapshot.build());
-            packs.forEach(pack -> image.unsettledPackReaders.put(
+            packs.forEach(pack -> image.unflushedPackReaders.put(
                     ShardLayout.getPackName(pack.position()),
                     Suppliers.memoize(() -> PackReader.readPackBody(store, root, pack.sections()))));
             image.openPackSectionCount = packs.stream()
@@ -128,7 +128,7 @@ final class ShardImage {
     /** Applies {@code extractor} to the body of the pack {@code name} if that is not an object of its own. */
     private <T> CompletableFuture<T> readBlocks(
             String name, Supplier<CompletableFuture<T>> objectReader, Function<ByteString, T> extractor) {
-        Supplier<CompletableFuture<ByteString>> segmentReader = unsettledPackReaders.get(name);
+        Supplier<CompletableFuture<ByteString>> segmentReader = unflushedPackReaders.get(name);
         if (segmentReader == null) {
             ByteString body = name.equals(snapshot.getOpenPackName())
                     ? snapshot.getOpenPackBody()
@@ -140,7 +140,7 @@ final class ShardImage {
         return SnapshotRetry.recoverFrom(
                 CorruptObjectException.class,
                 objectReader.get(),
-                unsettled -> SnapshotRetry.recoverMissing(
+                unflushed -> SnapshotRetry.recoverMissing(
                         segmentReader.get().thenApply(extractor), trimmed -> objectReader.get()));
     }
 }

@@ -9,7 +9,7 @@ import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
 import io.varve.engine.log.ShardLayout;
-import io.varve.engine.log.UnsettledBlocks;
+import io.varve.engine.log.UnflushedBlocks;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
@@ -96,9 +96,9 @@ public final class BlockRegistry {
     }
 
     /** Returns the records that register the packs which {@code blocks} leave open. They are empty if there is none. */
-    public static WriteBatch registerOpenPacks(UnsettledBlocks blocks) {
+    public static WriteBatch registerOpenPacks(UnflushedBlocks blocks) {
         WriteBatch batch = new WriteBatch();
-        for (UnsettledBlocks.Pack pack : blocks.listPacks()) {
+        for (UnflushedBlocks.Pack pack : blocks.listPacks()) {
             if (!pack.isClosed()) {
                 registerPack(
                         batch,

@@ -12,7 +12,7 @@ import io.varve.engine.log.LogWriter;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
-import io.varve.engine.log.UnsettledBlocks;
+import io.varve.engine.log.UnflushedBlocks;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.OpenPack;
@@ -35,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * Settles one epoch's inline blocks: it gathers them into packs, and stores each pack once its registration is durable (S5).
+ * Flushes one epoch's inline blocks: it gathers them into packs, and stores each pack once its registration is durable (S5).
  * Confined to the shard's event loop. See journal/large-packs.md.
  *
  * <p>A pack is <em>open</em> from its first block, <em>closed</em> from the decision that registers it, and then <em>stored</em>. A
@@ -71,7 +71,7 @@ public final class Packer implements OpenPacks {
     private final MemoryPool memoryPool;
     private final int maxPackBytes;
     private final Root inheritedRoot;
-    private final Queue<UnsettledBlocks.Pack> inheritedPacks;
+    private final Queue<UnflushedBlocks.Pack> inheritedPacks;
     private final Map<String, PackBuffer> buffersByDatabase = new TreeMap<>();
 
     /** The databases with a pack of their own, and whether each has filled one since the last {@link #closePacks}. */
@@ -85,7 +85,7 @@ public final class Packer implements OpenPacks {
     private final CompletableFuture<Void> expediteSignal = new CompletableFuture<>();
 
     /** Takes over the {@code inherited} blocks of earlier epochs, and appends the registration of their open packs. */
-    public Packer(ShardLog log, LogWriter writer, Index index, UnsettledBlocks inherited, int maxPackBytes) {
+    public Packer(ShardLog log, LogWriter writer, Index index, UnflushedBlocks inherited, int maxPackBytes) {
         this.store = log.store();
         this.packWriter = new PackWriter(log);
         this.writer = writer;
@@ -203,10 +203,10 @@ public final class Packer implements OpenPacks {
     }
 
     /** Stores the packs of earlier epochs. After a failure, the next call continues. */
-    public CompletableFuture<Void> settleInheritedPacks() {
+    public CompletableFuture<Void> flushInheritedPacks() {
         if (inheritedWrites.isDone() && !inheritedPacks.isEmpty()) {
             inheritedWrites = Futures.repeatWhile(
-                    () -> settlePack(inheritedPacks.element()).thenApply(ignored -> {
+                    () -> flushPack(inheritedPacks.element()).thenApply(ignored -> {
                         inheritedPacks.remove();
                         return !inheritedPacks.isEmpty();
                     }),
@@ -216,7 +216,7 @@ public final class Packer implements OpenPacks {
     }
 
     /** A released pack is not written again, because its erasure may be complete. */
-    private CompletableFuture<Void> settlePack(UnsettledBlocks.Pack pack) {
+    private CompletableFuture<Void> flushPack(UnflushedBlocks.Pack pack) {
         String name = ShardLayout.getPackName(pack.position());
         long bodyBytes = pack.sections().stream()
                 .flatMap(section -> section.getBlockSizesList().stream())

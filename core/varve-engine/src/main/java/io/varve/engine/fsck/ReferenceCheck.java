@@ -65,7 +65,7 @@ final class ReferenceCheck {
     /** The registered blocks minus the references to blocks. */
     private long unreferencedBlockCount;
 
-    /** A block with its current location, and the one to read, which differs until it is settled. {@code owner} names its database, and its table or transaction. */
+    /** A block with its current location, and the one to read, which differs until it is flushed. {@code owner} names its database, and its table or transaction. */
     private record Reference(
             LocatedBlock block,
             BlockLocation readLocation,
@@ -216,7 +216,7 @@ final class ReferenceCheck {
                         finding -> report.addFinding(finding.kind(), finding.key(), finding.detail())));
     }
 
-    /** A segment is trimmed only after its blocks are settled (S5), so reading it before the pack cannot miss both. */
+    /** A segment is trimmed only after its blocks are flushed (S5), so reading it before the pack cannot miss both. */
     private CompletableFuture<Void> verifyBlock(Reference reference) {
         BlockLocation location = reference.block().getLocation();
         return verifyBlocks(List.of(reference))
@@ -227,9 +227,9 @@ final class ReferenceCheck {
                         : CompletableFuture.failedFuture(error));
     }
 
-    private boolean isUnsettled(String name) {
+    private boolean isUnflushed(String name) {
         return ShardLayout.parsePackPosition(name).orElse(0L)
-                > scanner.getUnsettledBlocks().root().getCheckpoint();
+                > scanner.getUnflushedBlocks().root().getCheckpoint();
     }
 
     private static BlockContent extractBlock(String key, ByteBuffer range, long rangeOffset, Reference reference) {
@@ -254,7 +254,7 @@ final class ReferenceCheck {
                 .map(block -> Relocations.relocateBlock(view, block))
                 .map(block -> new Reference(
                         block,
-                        scanner.getUnsettledBlocks().locateBlock(block.getLocation()),
+                        scanner.getUnflushedBlocks().locateBlock(block.getLocation()),
                         Relocations.isRegistered(view, block.getLocation()),
                         family == Family.JOURNALS
                                 ? Keys.decodeName(key.toByteArray(), 0) + " (staged)"
@@ -345,7 +345,7 @@ final class ReferenceCheck {
     private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {
         String name = Keys.decodeName(entry.key().toByteArray(), 0);
         unreferencedBlockCount += BlockRegistry.countBlocks(entry.value());
-        if (isUnsettled(name) || scanner.isNewObject(name)) {
+        if (isUnflushed(name) || scanner.isNewObject(name)) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Footer> read = SlotCopies.readAnyCopy(

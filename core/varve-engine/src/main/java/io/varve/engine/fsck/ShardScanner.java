@@ -16,7 +16,7 @@ import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
-import io.varve.engine.log.UnsettledBlocks;
+import io.varve.engine.log.UnflushedBlocks;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.MissingObjectException;
@@ -56,7 +56,7 @@ final class ShardScanner {
     private final LogReplica replica;
     private @Nullable Index snapshot;
     private Set<String> snapshotFiles = new HashSet<>();
-    private @Nullable UnsettledBlocks unsettledBlocks;
+    private @Nullable UnflushedBlocks unflushedBlocks;
     private int snapshotCount;
     private long startPosition;
     private long startGeneration;
@@ -90,8 +90,8 @@ final class ShardScanner {
     private CompletableFuture<Void> openSnapshot() {
         return replica.catchUp().thenRun(() -> {
             snapshot = replica.copyIndex();
-            unsettledBlocks = replica.getUnsettledBlocks().copy();
-            snapshot.applyBatch(BlockRegistry.registerOpenPacks(unsettledBlocks));
+            unflushedBlocks = replica.getUnflushedBlocks().copy();
+            snapshot.applyBatch(BlockRegistry.registerOpenPacks(unflushedBlocks));
             snapshotFiles = IndexWriter.getFiles(getRoot().manifest());
             snapshotCount++;
         });
@@ -167,13 +167,13 @@ final class ShardScanner {
     }
 
     /** Returns the blocks of the snapshot that may be only in their segments. */
-    UnsettledBlocks getUnsettledBlocks() {
-        return requireNonNull(unsettledBlocks);
+    UnflushedBlocks getUnflushedBlocks() {
+        return requireNonNull(unflushedBlocks);
     }
 
     /** Returns whether the latest state has blocks in the pack {@code name}, but has not registered it yet. */
     boolean isOpenPack(String name) {
-        return replica.getUnsettledBlocks().listPacks().stream()
+        return replica.getUnflushedBlocks().listPacks().stream()
                 .anyMatch(pack -> !pack.isClosed()
                         && ShardLayout.getPackName(pack.position()).equals(name));
     }

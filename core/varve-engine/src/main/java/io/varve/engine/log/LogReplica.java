@@ -148,8 +148,8 @@ public final class LogReplica {
     }
 
     /** Returns a view of the inline blocks after the checkpoint, which is valid until the replica changes. */
-    public UnsettledBlocks getUnsettledBlocks() {
-        return new UnsettledBlocks(getRoot(), tail.getSections());
+    public UnflushedBlocks getUnflushedBlocks() {
+        return new UnflushedBlocks(getRoot(), tail.getSections());
     }
 
     /** Returns the state at {@link #getEndPosition}. */

@@ -74,7 +74,7 @@ final class Repacker {
                     }
                     lastName = plan.lastName();
                     return context.stateMachine()
-                            .settlePacks()
+                            .flushPacks()
                             .thenCompose(ignored -> context.memoryPool()
                                     .getQueue(MemoryPool.Stage.MAINTENANCE)
                                     .runStep(

@@ -98,10 +98,11 @@ public final class Sweeper {
     private CompletableFuture<Boolean> runSweep(SweepSchedule.Sweep sweep) {
         String directory = sweep.entry().getDirectory();
         // A released pack whose write is still in progress would outlast the sweep.
-        CompletableFuture<Void> settled = directory.startsWith(ShardLayout.PACK_DIRECTORY)
-                ? stateMachine.settlePacks()
+        CompletableFuture<Void> packsStored = directory.startsWith(ShardLayout.PACK_DIRECTORY)
+                ? stateMachine.flushPacks()
                 : CompletableFuture.completedFuture(null);
-        return settled.thenCompose(ignored -> sweepDirectory(directory))
+        return packsStored
+                .thenCompose(ignored -> sweepDirectory(directory))
                 .thenCompose(ignored ->
                         stateMachine.decide(decision -> SweepSchedule.completeSweep(decision, sweep, interval)));
     }

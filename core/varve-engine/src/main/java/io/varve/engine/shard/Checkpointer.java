@@ -15,7 +15,22 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Moves a leader's memory table into index files and publishes them in the root. */
+/**
+ * Moves a leader's memory table into index files and publishes them in the root. Confined to the shard's event loop.
+ *
+ * <p>A checkpoint has five steps. It stores the packs that earlier epochs left in their segments. It closes the open
+ * packs and freezes the memory table at the last appended position. It waits until that position is durable, and then
+ * for the index files and the packs. It swaps the root. Finally it raises the revision record, and only then lets the
+ * stream trim the covered slots (S16).
+ *
+ * <p>Invariant: a root names a checkpoint only after the store holds all its records and inline blocks outside the
+ * stream (S5), and it replaces only this leader's own root (R7). A failure between the freeze and the swap ends the
+ * epoch.
+ *
+ * <p>For example, the table is frozen at position 500, and commits continue in a new table. If the leader dies before
+ * the swap, its successor replays the log from the previous checkpoint, and a sweep deletes the unused files. After the
+ * swap, it replays only the decisions after 500.
+ */
 final class Checkpointer implements Sweeper.Checkpoints {
     private static final long TRIGGER_BYTES = 8 << 20;
     private static final double TRIGGER_BACKLOG = 0.25;
@@ -37,7 +52,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
     private final IndexPressure pressure;
     private final long intervalNanos;
     private Root root;
-    private IndexManifest unsettledManifest;
+    private IndexManifest pendingManifest;
     private long lastCheckpointNanos;
     /** Completed by the next checkpoint that starts. */
     private CompletableFuture<Root> nextCheckpoint = new CompletableFuture<>();
@@ -65,7 +80,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
         this.root = start.root();
         this.isEarlyClaimStored = start.claim().isEarly();
         this.intervalFactor = epoch.getEnvironment().getRandom().nextDouble(0.5, 1);
-        this.unsettledManifest = root.manifest();
+        this.pendingManifest = root.manifest();
         // Shards that start together must not checkpoint together.
         this.lastCheckpointNanos = epoch.getEnvironment().nanoTime()
                 - epoch.getEnvironment().getRandom().nextLong(intervalNanos);
@@ -99,7 +114,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
     public Set<String> getNeededFiles() {
         Set<String> files = new HashSet<>(indexWriter.getLiveFiles());
         files.addAll(IndexWriter.getFiles(root.manifest()));
-        files.addAll(IndexWriter.getFiles(unsettledManifest));
+        files.addAll(IndexWriter.getFiles(pendingManifest));
         return files;
     }
 
@@ -121,25 +136,22 @@ final class Checkpointer implements Sweeper.Checkpoints {
             return lastAttempt;
         }
         // This can fail on a damaged segment, so it precedes the freeze, which cannot be undone.
-        CompletableFuture<Void> settlement = epoch.getPacker().settleInheritedPacks();
-        expediteUnderPressure(settlement);
-        lastAttempt = settlement.thenCompose(
+        CompletableFuture<Void> packFlush = epoch.getPacker().flushInheritedPacks();
+        expediteUnderPressure(packFlush);
+        lastAttempt = packFlush.thenCompose(
                 ignored -> epoch.isActive() ? writeCheckpoint() : CompletableFuture.completedFuture(null));
         return lastAttempt;
     }
 
-    /** The memory tables keep growing until {@code settlement} completes, so the pressure may begin only during it. */
-    private void expediteUnderPressure(CompletableFuture<Void> settlement) {
-        if (settlement.isDone() || !epoch.isActive()) {
+    /** The memory tables keep growing until {@code packFlush} completes, so the pressure may begin only during it. */
+    private void expediteUnderPressure(CompletableFuture<Void> packFlush) {
+        if (packFlush.isDone() || !epoch.isActive()) {
             return;
         }
         if (pressure.measureMemoryBacklog() >= TRIGGER_BACKLOG || pressure.isNodeAboveWatermark()) {
             epoch.getPacker().expediteInheritedPacks();
         } else {
-            epoch.getLog()
-                    .store()
-                    .getEventLoop()
-                    .schedule(PRESSURE_POLL_NANOS, () -> expediteUnderPressure(settlement));
+            epoch.getLog().store().getEventLoop().schedule(PRESSURE_POLL_NANOS, () -> expediteUnderPressure(packFlush));
         }
     }
 
@@ -154,7 +166,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
                 .exceptionally(error -> null)
                 .thenCompose(ignored -> {
                     epoch.getPacker().expediteInheritedPacks();
-                    return epoch.getPacker().settleInheritedPacks();
+                    return epoch.getPacker().flushInheritedPacks();
                 })
                 .thenCompose(ignored -> hasFailed ? lastAttempt : writeCheckpoint());
     }
@@ -170,15 +182,15 @@ final class Checkpointer implements Sweeper.Checkpoints {
         epoch.getPacker().closePacks();
         long position = writer.getAppendedPosition();
         long slot = writer.startCheckpoint();
-        CompletableFuture<Void> settled = epoch.getPacker().awaitOwnPacks();
+        CompletableFuture<Void> packsStored = epoch.getPacker().awaitOwnPacks();
         indexWriter.freezeMemoryTable();
         return writer.awaitDurable(position)
-                .thenCompose(ignored -> CompletableFuture.allOf(indexWriter.flushFrozenTable(), settled))
+                .thenCompose(ignored -> CompletableFuture.allOf(indexWriter.flushFrozenTable(), packsStored))
                 .thenCompose(ignored -> publishCheckpoint(position, slot))
                 .thenRun(() -> published.complete(root))
                 .exceptionally(error -> {
                     hasFailed = true;
-                    epoch.end("the checkpoint failed: " + Futures.unwrapCause(error));
+                    epoch.endLeadership("the checkpoint failed: " + Futures.unwrapCause(error));
                     return null;
                 });
     }
@@ -205,8 +217,8 @@ final class Checkpointer implements Sweeper.Checkpoints {
     }
 
     private CompletableFuture<Void> publishCheckpoint(long position, long slot) {
-        unsettledManifest = epoch.getIndex().getManifest();
-        return swapRoot(root.withCheckpoint(position, slot, unsettledManifest));
+        pendingManifest = epoch.getIndex().getManifest();
+        return swapRoot(root.withCheckpoint(position, slot, pendingManifest));
     }
 
     /** R7: the token is that of this leader's own last swap, so the root of another epoch is never replaced. */
@@ -231,7 +243,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
                         error == null && stored.epoch().equals(root.epoch()) && stored.claim() != null)
                 .thenCompose(isClaimed -> CompletableFuture.runAsync(
                         () -> {
-                            throw epoch.end(reason);
+                            throw epoch.endLeadership(reason);
                         },
                         task -> epoch.getLog()
                                 .store()

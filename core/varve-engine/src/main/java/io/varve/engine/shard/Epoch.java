@@ -129,8 +129,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     @Override
-    public CompletableFuture<Void> settlePacks() {
-        return CompletableFuture.allOf(packer.settleInheritedPacks(), packer.awaitOwnPacks());
+    public CompletableFuture<Void> flushPacks() {
+        return CompletableFuture.allOf(packer.flushInheritedPacks(), packer.awaitOwnPacks());
     }
 
     @Override
@@ -222,7 +222,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             }
         } catch (RuntimeException | OutOfMemoryError e) {
             // The index may now differ from the log.
-            throw fail("applying a decision", e);
+            throw endAfterError("applying a decision", e);
         }
     }
 
@@ -292,7 +292,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     /** Appends the last decision (S3). The future completes when it is durable. */
-    CompletableFuture<Void> release() {
+    CompletableFuture<Void> appendRelease() {
         if (isActive()) {
             WriteBatch batch = new WriteBatch();
             if (previousLeasesEnded.isDone()) {
@@ -307,7 +307,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     /** Ends the epoch without a verdict on unconfirmed records (R5). Returns the exception that their waiters get. */
-    LeadershipLostException end(String reason) {
+    LeadershipLostException endLeadership(String reason) {
         eventLoop.checkOwnership();
         LeadershipLostException cause = stopCause == null ? newLossException(reason) : stopCause;
         if (!hasEnded) {
@@ -322,9 +322,9 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     /** Ends the epoch after an unexpected {@code error} in {@code activity}, because its state can no longer be trusted. */
-    LeadershipLostException fail(String activity, Throwable error) {
+    LeadershipLostException endAfterError(String activity, Throwable error) {
         LOGGER.error("Shard {} failed unexpectedly in {}", log.shard(), activity, error);
-        return end(activity + " failed: " + error);
+        return endLeadership(activity + " failed: " + error);
     }
 
     /** Appends the records from which an expiry by age learns when the latest commits became visible (R15). */
@@ -372,7 +372,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     @Override
     public void onWriteFailed(String reason) {
-        end(reason);
+        endLeadership(reason);
     }
 
     @Override

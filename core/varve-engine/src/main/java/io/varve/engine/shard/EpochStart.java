@@ -3,7 +3,7 @@ package io.varve.engine.shard;
 import io.varve.engine.index.Index;
 import io.varve.engine.log.OwnClaim;
 import io.varve.engine.log.Root;
-import io.varve.engine.log.UnsettledBlocks;
+import io.varve.engine.log.UnflushedBlocks;
 
 /**
  * What a new epoch takes over.
@@ -16,6 +16,6 @@ record EpochStart(
         Root root,
         long position,
         Index index,
-        UnsettledBlocks blocks,
+        UnflushedBlocks blocks,
         OwnClaim claim,
         ReadLease.Timestamp takeoverStart) {}

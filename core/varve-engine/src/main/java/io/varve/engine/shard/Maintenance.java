@@ -220,7 +220,7 @@ final class Maintenance {
                             || cause instanceof CorruptObjectException
                             || cause instanceof LeadershipLostException
                             || cause instanceof FailureException)) {
-                        epoch.getLog().store().getEventLoop().execute(() -> epoch.fail("the " + name, cause));
+                        epoch.getLog().store().getEventLoop().execute(() -> epoch.endAfterError("the " + name, cause));
                     } else if (epoch.isActive()) {
                         LOGGER.warn(
                                 "Shard {} will retry a failed {}: {}",

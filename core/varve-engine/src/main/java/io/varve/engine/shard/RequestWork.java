@@ -28,20 +28,20 @@ abstract class RequestWork extends QueuedWork {
             return CompletableFuture.completedFuture(shedResponse);
         }
         CompletableFuture<Response> result =
-                request.hasReadBlock() ? reply.thenApply(this::locateUnsettledBlock) : reply;
+                request.hasReadBlock() ? reply.thenApply(this::locateUnflushedBlock) : reply;
         execute(this::runFirstTurn);
         return result;
     }
 
     /** A located block is durable, so the replica has its section or a root that covers it. */
-    private Response locateUnsettledBlock(Response response) {
+    private Response locateUnflushedBlock(Response response) {
         if (!response.hasLocatedBlock()) {
             return response;
         }
         LocatedBlock block = response.getLocatedBlock();
         return response.toBuilder()
                 .setLocatedBlock(block.toBuilder()
-                        .setLocation(role.useReplica().getUnsettledBlocks().locateBlock(block.getLocation())))
+                        .setLocation(role.useReplica().getUnflushedBlocks().locateBlock(block.getLocation())))
                 .build();
     }
 

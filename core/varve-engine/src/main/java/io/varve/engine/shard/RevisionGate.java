@@ -63,7 +63,7 @@ final class RevisionGate {
                 waitEnded.complete(null);
             } else if (error == null) {
                 // The write can complete inside the constructor, before the shard knows its leader.
-                log.store().getEventLoop().execute(() -> epoch.end(FOREIGN_RECORD_REASON));
+                log.store().getEventLoop().execute(() -> epoch.endLeadership(FOREIGN_RECORD_REASON));
             } else if (!log.store().isClosed()) {
                 log.store().getEventLoop().schedule(RETRY_DELAY_NANOS, () -> observeWrite(claim.recordRevision()));
             }

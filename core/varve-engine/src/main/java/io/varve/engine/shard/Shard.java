@@ -38,8 +38,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One shard as one process sees it: always a reader of the store, and at times its standby or its leader. Thread-safe;
- * all work runs on one event loop, where the returned futures complete.
+ * One shard as one process sees it: always a reader of the store, and at times its standby or its leader. Thread-safe.
+ * Its state belongs to one event loop.
+ *
+ * <p>Its {@link LeadershipState} is following, taking over, leading or releasing. A takeover ends in leading or
+ * following, and the end of an epoch always returns to following. Requests for the leader wait during a takeover.
+ *
+ * <p>Invariant: at most one {@link Leader} exists at a time, and only the state leading admits mutations. The leader
+ * changes its own index, while the {@link LogReplica} receives only durable sections. So the end of an epoch needs no
+ * undo: the leader's index is dropped.
+ *
+ * <p>For example, a leader has applied the decisions up to position 102, of which those up to 100 are durable, when it
+ * finds its stream sealed. The shard follows again, with a replica that ends at 100. If it takes over later, it reads
+ * from the store whether 101 and 102 are in the log.
  */
 public final class Shard {
     private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
@@ -240,7 +251,7 @@ public final class Shard {
         eventLoop.execute(() -> {
             Leader current = state.leader();
             if (current != null && epoch > current.getEpoch().getStatus().epoch()) {
-                current.getEpoch().end("epoch " + epoch + " exists");
+                current.getEpoch().endLeadership("epoch " + epoch + " exists");
             }
         });
     }
@@ -356,7 +367,7 @@ public final class Shard {
                 root,
                 replica.getEndPosition(),
                 replica.takeIndex(),
-                replica.getUnsettledBlocks().copy(),
+                replica.getUnflushedBlocks().copy(),
                 claim,
                 claimTime);
         start.index().warmCache();
@@ -391,9 +402,9 @@ public final class Shard {
         state = new LeadershipState.Releasing(leader, result);
         Epoch epoch = leader.getEpoch();
         leader.getActivityCounter().saveBeforeHandover();
-        epoch.release()
+        epoch.appendRelease()
                 .thenCompose(ignored -> leaveZones(leader))
-                .thenRunAsync(() -> epoch.end("the shard is handed over"), eventLoop);
+                .thenRunAsync(() -> epoch.endLeadership("the shard is handed over"), eventLoop);
         return result;
     }
 
@@ -418,7 +429,7 @@ public final class Shard {
         if (leader == null) {
             LOGGER.error("A task of shard {} failed unexpectedly", log.shard(), error);
         } else {
-            leader.getEpoch().fail("a task", error);
+            leader.getEpoch().endAfterError("a task", error);
         }
     }
 

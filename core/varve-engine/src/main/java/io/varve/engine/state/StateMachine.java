@@ -12,5 +12,5 @@ public interface StateMachine {
     <T> CompletableFuture<T> decideWithoutWaiting(Function<Decision, T> decider);
 
     /** Returns a future that completes when the store holds every pack that has been registered so far (S5). */
-    CompletableFuture<Void> settlePacks();
+    CompletableFuture<Void> flushPacks();
 }

@@ -25,7 +25,7 @@ final class ReadRouter {
 
     /**
      * Returns the reads that locate a block again after its object has gone. The first asks the leader, which has usually
-     * just settled the block. A deposed leader would repeat the outdated location, so later ones replay the log.
+     * just flushed the block. A deposed leader would repeat the outdated location, so later ones replay the log.
      */
     Supplier<CompletableFuture<Response>> newRelocator(ShardRoute route, Request request) {
         AtomicBoolean hasAskedLeader = new AtomicBoolean();

@@ -21,11 +21,11 @@ class LeftoverPackTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void packOfDiscardedRunReplacesNoBlock(boolean isSettledBySuccessor) {
+    void packOfDiscardedRunReplacesNoBlock(boolean isFlushedBySuccessor) {
         discardRun();
 
         StreamTestBase.Host leader = scenario.new Host("leader");
-        if (isSettledBySuccessor) {
+        if (isFlushedBySuccessor) {
             leader.connection.holdRequests("put .*/pack/.*");
         }
         commitBlock(leader, (byte) 2);

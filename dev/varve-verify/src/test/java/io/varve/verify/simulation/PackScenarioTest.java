@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** A shard with several open packs (S5). They are full at 2 KiB here. */
 final class PackScenarioTest extends ScenarioTestBase {
     @Test
-    void successorSettlesEveryOpenPack() {
+    void successorFlushesEveryOpenPack() {
         VarveClient client = cluster.newClient(worker, 0).build();
         await(client.createDatabaseAsync("neighbor"));
         SimulatedProcess leader = findLeader();

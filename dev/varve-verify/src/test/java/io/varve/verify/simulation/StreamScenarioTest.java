@@ -253,7 +253,7 @@ final class StreamScenarioTest extends StreamTestBase {
 
     /** S5, S7. */
     @Test
-    void successorSettlesTheBlocksOfFailedLeader() {
+    void successorFlushesTheBlocksOfFailedLeader() {
         first.commitBlock(0);
         first.process.kill();
         assertSegmentsStayUntil(() -> second.takeOver(0));

@@ -15,20 +15,20 @@ import java.util.TreeMap;
  * The inline blocks of the {@code sections} after the checkpoint of {@code root}. The index already names their packs,
  * but only their segments are certain to exist (S5).
  */
-public record UnsettledBlocks(Root root, List<LogSection> sections) {
+public record UnflushedBlocks(Root root, List<LogSection> sections) {
     /** The sections with the blocks of one pack. It is {@code isClosed} if the log has its registration. */
     public record Pack(long position, List<LogSection> sections, boolean isClosed) {}
 
     /** Returns a copy that later changes of the replica do not affect. */
-    public UnsettledBlocks copy() {
-        return new UnsettledBlocks(
+    public UnflushedBlocks copy() {
+        return new UnflushedBlocks(
                 root,
                 sections.stream()
                         .map(section -> section.toBuilder().clearRecords().build())
                         .toList());
     }
 
-    /** Returns the location of a block in its segment, or {@code location} itself if the block is settled. */
+    /** Returns the location of a block in its segment, or {@code location} itself if the block is flushed. */
     public BlockLocation locateBlock(BlockLocation location) {
         long packPosition = ShardLayout.parsePackPosition(location.getObject()).orElse(0L);
         if (packPosition <= root.getCheckpoint()) {
