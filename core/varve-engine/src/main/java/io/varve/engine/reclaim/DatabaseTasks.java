@@ -33,7 +33,7 @@ public final class DatabaseTasks {
     /** Runs one {@link RetentionPass} and one {@link BranchPass}. Calls must not overlap. */
     public CompletableFuture<Void> expireByPolicies() {
         return context.stateMachine()
-                .decide(decision ->
+                .runDecision(decision ->
                         new PassStart(RetentionPass.preparePass(decision), BranchPass.isNeeded(decision.getView())))
                 .thenCompose(start -> start.hasBranches()
                         ? visitDatabases((decision, minName) ->
@@ -68,7 +68,7 @@ public final class DatabaseTasks {
     private CompletableFuture<Void> visitDatabases(BiFunction<Decision, String, Optional<String>> step) {
         AtomicReference<String> minName = new AtomicReference<>("");
         return context.repeatSteps(() -> context.stateMachine()
-                .decide(decision -> step.apply(decision, requireNonNull(minName.get())))
+                .runDecision(decision -> step.apply(decision, requireNonNull(minName.get())))
                 .thenApply(nextName -> {
                     nextName.ifPresent(minName::set);
                     return nextName.isPresent();

@@ -91,10 +91,10 @@ public final class Eraser {
     CompletableFuture<Void> runRound(boolean isRepacked) {
         List<ErasureQueue.Item> items = new ArrayList<>();
         return context.repeatSteps(() -> context.stateMachine()
-                        .decide(decision -> advanceItems(decision, Iterables.getLast(items, null)))
+                        .runDecision(decision -> advanceItems(decision, Iterables.getLast(items, null)))
                         .thenApply(items::addAll))
                 .thenCompose(ignored -> context.stateMachine()
-                        .decide(decision -> new ShardProgress(
+                        .runDecision(decision -> new ShardProgress(
                                 decision.getLeaseTimeMillis(),
                                 decision.getLogPosition() - ShardCounter.REPACKED_POSITION.get(decision.getView()),
                                 ShardCounter.SEGMENT_DELETION_TIME.get(decision.getView()))))
@@ -181,7 +181,7 @@ public final class Eraser {
                 return CompletableFuture.completedFuture(null);
             }
             return context.stateMachine()
-                    .decide(decision -> {
+                    .runDecision(decision -> {
                         ShardCounter.REPACKED_POSITION.set(decision.getBatch(), batch.checkpoint());
                         return batch.items();
                     })
@@ -215,7 +215,7 @@ public final class Eraser {
                 Lists.partition(items, context.getStepEntryCount()).iterator();
         return context.repeatSteps(() -> {
             List<ErasureQueue.Item> page = pages.next();
-            return context.stateMachine().decide(decision -> {
+            return context.stateMachine().runDecision(decision -> {
                 if (!isRepacked) {
                     page.forEach(item -> item.replaceEntry(
                             decision.getBatch(), item.entry().toBuilder().setIsIndexPurged(true)));

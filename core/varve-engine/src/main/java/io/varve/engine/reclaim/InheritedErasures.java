@@ -21,7 +21,7 @@ public final class InheritedErasures {
     /** Raises {@link ShardCounter#SEGMENT_DELETION_TIME} to the current shard time, unless no erasure is queued. */
     public static CompletableFuture<Void> awaitSegmentDeletion(ReclaimContext context) {
         return context.stateMachine()
-                .decide(InheritedErasures::startWait)
+                .runDecision(InheritedErasures::startWait)
                 .thenCompose(wait -> wait.map(started -> finishWait(context, started))
                         .orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
@@ -44,7 +44,7 @@ public final class InheritedErasures {
         return context.streams()
                 .awaitSegmentDeletion(context.log().shard(), wait.elapsedTime())
                 .thenComposeAsync(
-                        ignored -> context.stateMachine().decide(decision -> {
+                        ignored -> context.stateMachine().runDecision(decision -> {
                             ShardCounter.SEGMENT_DELETION_TIME.set(decision.getBatch(), wait.startMillis());
                             return wait;
                         }),

@@ -54,7 +54,7 @@ public final class LeftoverSweep {
             return completedFuture(null);
         }
         sweep = context.stateMachine()
-                .decide(decision -> ShardCounter.SWEPT_ADOPTION_ID.get(decision.getView()))
+                .runDecision(decision -> ShardCounter.SWEPT_ADOPTION_ID.get(decision.getView()))
                 .thenCompose(sweptId -> sweptId == adoptionId.orElse(sweptId)
                         ? completedFuture(null)
                         : runSweep(adoptionId.orElseThrow()))
@@ -73,7 +73,7 @@ public final class LeftoverSweep {
                 .thenCompose(ignored ->
                         context.streams().awaitSegmentDeletion(context.log().shard()))
                 .thenComposeAsync(
-                        ignored -> context.stateMachine().decide(decision -> {
+                        ignored -> context.stateMachine().runDecision(decision -> {
                             ShardCounter.SWEPT_ADOPTION_ID.set(decision.getBatch(), adoptionId);
                             return adoptionId;
                         }),
@@ -127,6 +127,6 @@ public final class LeftoverSweep {
     }
 
     private CompletableFuture<LongPredicate> readClosedPacks() {
-        return context.stateMachine().decide(Decision::getClosedPacks);
+        return context.stateMachine().runDecision(Decision::getClosedPacks);
     }
 }

@@ -50,7 +50,7 @@ public final class Reclaimer {
 
     private CompletableFuture<Void> migrateFrom(String minName) {
         return context.stateMachine()
-                .decide(decision -> ErasureMigration.runStep(decision, minName))
+                .runDecision(decision -> ErasureMigration.runStep(decision, minName))
                 .thenComposeAsync(
                         nextName -> nextName.map(this::migrateFrom)
                                 .orElseGet(() -> CompletableFuture.completedFuture(null)),
@@ -59,7 +59,7 @@ public final class Reclaimer {
 
     private CompletableFuture<Boolean> queueDeferredObjects() {
         return context.stateMachine()
-                .decide(decision ->
+                .runDecision(decision ->
                         DeferredRepacks.queueDueObjects(decision, nextDeferralKey, context.getStepEntryCount()))
                 .thenApply(nextKey -> {
                     nextKey.ifPresent(key -> nextDeferralKey = key);
@@ -72,8 +72,8 @@ public final class Reclaimer {
                 decision -> ReleaseQueue.runStep(decision, nextDatabase, context.getStepEntryCount());
         // The round's next phase begins with a decision that waits for all of these.
         return (stepCount % STEPS_PER_LOG_WAIT == 0
-                        ? context.stateMachine().decide(decider)
-                        : context.stateMachine().decideWithoutWaiting(decider))
+                        ? context.stateMachine().runDecision(decider)
+                        : context.stateMachine().runDecisionWithoutWaiting(decider))
                 .thenApply(result -> {
                     result.ifPresent(step -> {
                         stepCount = step.hasMore() ? (stepCount + 1) % MAX_STEPS_PER_DATABASE : 0;

@@ -67,7 +67,7 @@ final class Repacker {
 
     private CompletableFuture<Boolean> repackObjects() {
         return context.stateMachine()
-                .decide(decision -> planStep(decision.getView()))
+                .runDecision(decision -> planStep(decision.getView()))
                 .thenCompose(plan -> {
                     if (plan.lastName().equals(lastName)) {
                         return CompletableFuture.completedFuture(false);
@@ -103,7 +103,7 @@ final class Repacker {
         return Futures.collectResults(
                         plan.sources().stream().map(this::readSource).toList())
                 .thenCompose(sources -> context.stateMachine()
-                        .decide(decision -> context.uploadGenerations().acquireGeneration(decision.getView()))
+                        .runDecision(decision -> context.uploadGenerations().acquireGeneration(decision.getView()))
                         .thenCompose(generation -> replaceSources(
                                 sources.stream().flatMap(Optional::stream).toList(), generation)));
     }
@@ -164,7 +164,7 @@ final class Repacker {
                                 .thenApply(upload -> new Relocations.Replacement(upload, blocks)))
                         .toList())
                 .thenComposeAsync(
-                        replacements -> context.stateMachine().decide(decision -> {
+                        replacements -> context.stateMachine().runDecision(decision -> {
                             Relocations.replaceObjects(decision, objects, replacements);
                             ErasureQueue.awaitDeletion(decision, objects);
                             return objects.stream()

@@ -60,7 +60,7 @@ public final class Sweeper {
     /** Runs the queued sweeps that are due. A sweep that fails stays due. */
     public CompletableFuture<Void> sweepDueDirectories() {
         return stateMachine
-                .decide(decision -> SweepSchedule.findDueSweeps(decision, this::mustWaitForCheckpoint))
+                .runDecision(decision -> SweepSchedule.findDueSweeps(decision, this::mustWaitForCheckpoint))
                 .thenCompose(sweeps -> sweeps.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : Futures.collectResults(
@@ -104,7 +104,7 @@ public final class Sweeper {
         return packsStored
                 .thenCompose(ignored -> sweepDirectory(directory))
                 .thenCompose(ignored ->
-                        stateMachine.decide(decision -> SweepSchedule.completeSweep(decision, sweep, interval)));
+                        stateMachine.runDecision(decision -> SweepSchedule.completeSweep(decision, sweep, interval)));
     }
 
     CompletableFuture<Void> sweepDirectory(String directory) {
@@ -116,7 +116,7 @@ public final class Sweeper {
                     .toList();
             // The judgement is a decision without records, so it waits until the state that it read is durable.
             return stateMachine
-                    .decide(decision -> findGarbage(decision, names, duplicates))
+                    .runDecision(decision -> findGarbage(decision, names, duplicates))
                     .thenCompose(this::deleteNames);
         });
     }

@@ -82,7 +82,7 @@ public final class UploadGenerations {
     /** Retires the previous generation, and ends the current one if it was used. Calls must not overlap. */
     public CompletableFuture<Void> rotateIfDue() {
         return stateMachine
-                .decide(this::decideRotation)
+                .runDecision(this::decideRotation)
                 .thenAccept(generation -> durableGeneration = generation)
                 .thenCompose(ignored -> retirement.isDone() ? retirement : checkRetirement());
     }
@@ -96,7 +96,7 @@ public final class UploadGenerations {
 
     private CompletableFuture<Void> checkRetirement() {
         return stateMachine
-                .decide(decision -> ShardCounter.UPLOAD_HORIZON.get(decision.getView()))
+                .runDecision(decision -> ShardCounter.UPLOAD_HORIZON.get(decision.getView()))
                 .thenAccept(horizon -> {
                     if (horizon >= requestedHorizon) {
                         retirement.complete(null);

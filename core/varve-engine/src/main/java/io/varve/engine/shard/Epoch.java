@@ -134,16 +134,16 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     @Override
-    public <T> CompletableFuture<T> decide(Function<Decision, T> decider) {
-        return runDecision(decider, result -> awaitDurable(Long.MAX_VALUE).thenApply(ignored -> result));
+    public <T> CompletableFuture<T> runDecision(Function<Decision, T> decider) {
+        return runDecider(decider, result -> awaitDurable(Long.MAX_VALUE).thenApply(ignored -> result));
     }
 
     @Override
-    public <T> CompletableFuture<T> decideWithoutWaiting(Function<Decision, T> decider) {
-        return runDecision(decider, CompletableFuture::completedFuture);
+    public <T> CompletableFuture<T> runDecisionWithoutWaiting(Function<Decision, T> decider) {
+        return runDecider(decider, CompletableFuture::completedFuture);
     }
 
-    private <T> CompletableFuture<T> runDecision(
+    private <T> CompletableFuture<T> runDecider(
             Function<Decision, T> decider, Function<T, CompletableFuture<T>> completer) {
         return readState(view -> {
             Decision decision = newDecision(view, OptionalLong.empty());

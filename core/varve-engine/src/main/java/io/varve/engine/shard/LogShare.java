@@ -13,11 +13,11 @@ final class LogShare {
     private static final long NEIGHBOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final UsageMeter usage;
-    private final AtomicLong neighborEndNanos;
+    private final AtomicLong smallCommitExpiryNanos;
 
-    LogShare(Environment environment, AtomicLong neighborEndNanos) {
+    LogShare(Environment environment, AtomicLong smallCommitExpiryNanos) {
         usage = new UsageMeter(environment::nanoTime);
-        this.neighborEndNanos = neighborEndNanos;
+        this.smallCommitExpiryNanos = smallCommitExpiryNanos;
     }
 
     /** Counts the records and inline blocks of one decision. */
@@ -28,8 +28,8 @@ final class LogShare {
     /** Records a commit whose blocks are too small for an upload. */
     void recordSmallCommit(String database, long nowNanos) {
         // All shards share the value, so most commits only read it.
-        if (neighborEndNanos.get() - nowNanos < NEIGHBOR_TIMEOUT_NANOS / 2 && !usage.isHeavy(database)) {
-            neighborEndNanos.set(nowNanos + NEIGHBOR_TIMEOUT_NANOS);
+        if (smallCommitExpiryNanos.get() - nowNanos < NEIGHBOR_TIMEOUT_NANOS / 2 && !usage.isHeavy(database)) {
+            smallCommitExpiryNanos.set(nowNanos + NEIGHBOR_TIMEOUT_NANOS);
         }
     }
 
@@ -40,7 +40,7 @@ final class LogShare {
 
     /** Returns whether the process's stream has recently carried a small commit of a light database. */
     boolean hasNeighbors(long nowNanos) {
-        return nowNanos - neighborEndNanos.get() < 0;
+        return nowNanos - smallCommitExpiryNanos.get() < 0;
     }
 
     /** Returns whether {@code database} is one of the few that cause most of the shard's writes. */

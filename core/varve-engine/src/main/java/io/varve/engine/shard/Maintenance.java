@@ -185,7 +185,7 @@ final class Maintenance {
     }
 
     private CompletableFuture<Void> trimLedger(Duration retention) {
-        return epoch.decide(decision -> RequestLedger.trimEntries(decision, retention))
+        return epoch.runDecision(decision -> RequestLedger.trimEntries(decision, retention))
                 // A checkpoint from before the new horizon must keep the entries below it (R8).
                 .thenCompose(firstDeadKey -> checkpointer
                         .awaitCurrentCheckpoint()

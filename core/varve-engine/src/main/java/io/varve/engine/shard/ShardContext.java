@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /**
  * What the shards of one process share. {@code nodeId} and {@code nodeAddress} name it in the roots that it writes.
  *
- * @param neighborEndNanos until when the process's stream counts as carrying the small commits of light databases
+ * @param smallCommitExpiryNanos until when the process's stream counts as carrying the small commits of light databases
  * @param uploadCapacity what placement has last measured
  * @param linkAllowance the inline bytes that the process's link still carries
  * @param standbyWarmUps lets one standby at a time load index pages, because a node can become the standby of many shards at once
@@ -26,7 +26,7 @@ public record ShardContext(
         String nodeAddress,
         MemoryPool memoryPool,
         Streams streams,
-        AtomicLong neighborEndNanos,
+        AtomicLong smallCommitExpiryNanos,
         AtomicReference<UploadCapacity> uploadCapacity,
         LinkAllowance linkAllowance,
         ConcurrencyLimiter standbyWarmUps) {

@@ -48,16 +48,18 @@ public final class TransactionTimers {
 
     /** Runs the timers that are due, in steps of bounded size. Calls must not overlap. */
     public CompletableFuture<Void> runDueTimers() {
-        return stateMachine.decide(decision -> new Step(decision).runTimers()).thenCompose(step -> {
-            timerLimit = step.isTruncated
-                    ? Math.min(MAX_TIMERS_PER_STEP, 2 * (step.completedCount + 1))
-                    : MAX_TIMERS_PER_STEP;
-            if (step.isTruncated) {
-                return runDueTimers();
-            }
-            firstDueMillis = Math.max(firstDueMillis, step.cutoffMillis);
-            return CompletableFuture.completedFuture(null);
-        });
+        return stateMachine
+                .runDecision(decision -> new Step(decision).runTimers())
+                .thenCompose(step -> {
+                    timerLimit = step.isTruncated
+                            ? Math.min(MAX_TIMERS_PER_STEP, 2 * (step.completedCount + 1))
+                            : MAX_TIMERS_PER_STEP;
+                    if (step.isTruncated) {
+                        return runDueTimers();
+                    }
+                    firstDueMillis = Math.max(firstDueMillis, step.cutoffMillis);
+                    return CompletableFuture.completedFuture(null);
+                });
     }
 
     /** Returns a shard time before which every timer has run durably. */
