@@ -49,4 +49,42 @@ final class PackScenarioTest extends ScenarioTestBase {
                         .findings())
                 .isEmpty();
     }
+
+    /** Most of the concurrent commits share a segment, whatever the store's latency is. */
+    @Test
+    void successorSeparatesPacksThatShareASegment() {
+        VarveClient client = cluster.newClient(worker, 0).build();
+        await(client.createDatabaseAsync("neighbor"));
+        SimulatedProcess leader = findLeader();
+        failStoreRequests(request -> request.sender() == leader && request.isWriteOf(KeyClass.INDEX));
+        runSeconds(1);
+        List<String> blocks = new ArrayList<>();
+        Database busy = client.getDatabase(DATABASE);
+        // These fill a pack, so the database gets one of its own.
+        for (int index = 0; index < 4; index++) {
+            byte[] bytes = new byte[700];
+            environment.getRandom().nextBytes(bytes);
+            blocks.add(HexFormat.of().formatHex(bytes));
+            await(newCommit(busy, blocks.get(index)).commitAsync());
+        }
+        List<String> neighborBlocks = new ArrayList<>();
+        List<CompletableFuture<?>> commits = new ArrayList<>();
+        Database neighbor = client.getDatabase("neighbor");
+        for (int index = 0; index < 10; index++) {
+            blocks.add("busy " + index);
+            neighborBlocks.add("neighbor " + index);
+            commits.add(newCommit(busy, "busy " + index).commitAsync());
+            commits.add(newCommit(neighbor, "neighbor " + index).commitAsync());
+        }
+        commits.forEach(this::await);
+
+        leader.kill();
+        runSeconds(10);
+
+        assertThat(readTable()).containsExactlyInAnyOrderElementsOf(blocks);
+        assertThat(readTable(await(neighbor.getSnapshotAsync()))).containsExactlyInAnyOrderElementsOf(neighborBlocks);
+        assertThat(await(Fsck.checkStore(cluster.getStoredObjects(), environment))
+                        .findings())
+                .isEmpty();
+    }
 }
