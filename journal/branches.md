@@ -55,3 +55,20 @@ was duplicated. A test of the commands found it. A branch now also stores the bo
 
 An independent test found two more. A publication whose changes cancelled out counted as a repetition, and left its keys behind, so the tables that a branch has committed to now decide, and not
 their difference. And a job that a truncation on the branch had undone lost that flag, which its carried key now records.
+
+## Figures
+
+One run on three local nodes with the simulated S3, limited to four cores of a machine that ran other work, so these are upper bounds. A Java client loaded a million blocks of 16 bytes in 50 commits, and
+then timed each call. `varve bench aged` reports the same operations.
+
+| Operation | Calls | Median | Slowest |
+|---|---|---|---|
+| Create a branch of a database with one block | 20 | 46 ms | 72 ms |
+| The same with a million blocks | 20 | 45 ms | 67 ms |
+| The same at an earlier version | 20 | 47 ms | 68 ms |
+| Commit one block to the parent; to a branch | 9; 9 | 38 ms; 37 ms | 46 ms; 48 ms |
+| List the million blocks in the parent; then in a branch | 1; 1 | 3.5 s; 1.9 s | |
+| Publish one block; 20,000 blocks | 9; 1 | 39 ms; 364 ms | 58 ms |
+| Drop a branch, which waits for read leases (R34) | 20 | 325 ms | 360 ms |
+
+The command `varve branch create` took 1.0 s there, including the start of its JVM.
