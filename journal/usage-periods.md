@@ -27,3 +27,7 @@ CPU time is the duration of a database's turns in the fair queues, which the sch
 and it misses the table work that computes on another thread while it holds a turn. Network threads, store requests and checkpoints serve all tenants together, and are not counted.
 
 Row conversions run on whichever node a client uses. Each node sums its workers' turns, and sends them after 5 s in one request for each shard. Less than 10 ms is not saved by itself, so that a watch does not keep an idle shard writing.
+
+## Cost
+
+A commit writes about 12 more bytes in its entry, and 8 more once the database has CPU time. Each turn reads the clock once more, and updates one map entry. The effect on a commit's latency and CPU time was not measured by itself.

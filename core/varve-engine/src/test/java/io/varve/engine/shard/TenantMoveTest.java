@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.BeginTransaction;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.CreateBranch;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DatabaseDescriptor;
@@ -23,6 +25,7 @@ import io.varve.protocol.v1.ListTags;
 import io.varve.protocol.v1.OffsetDescriptor;
 import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.PolicySettings;
+import io.varve.protocol.v1.PublishBranch;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
@@ -152,6 +155,29 @@ class TenantMoveTest {
 
         assertThat(second.execute(second.newJob("two")).getReplayed()).isTrue();
         assertFailure(second.execute(second.newJob("three")), FailureCode.DATABASE_READ_ONLY);
+    }
+
+    @Test
+    void moveCarriesPublishedJobsAndFreezesTheBranches() {
+        String published = createBranch("published");
+        String remaining = createBranch("remaining");
+        first.commit(first.newJob("branch").setDatabase(published));
+        first.commit(first.newCommit("unpublished").setDatabase(remaining));
+        first.commit(first.newCommit("two"));
+        first.commit(first.newCommit("three"));
+        second.updateDatabase(first.createBackup(), DATABASE);
+        first.commit(first.newRequest(DATABASE)
+                .setPublishBranch(PublishBranch.newBuilder().setBranch("published")));
+
+        move(first, second);
+
+        assertThat(second.execute(second.newJob("branch")).getReplayed()).isTrue();
+        assertThat(second.readLatest(DATABASE)).containsExactly("one", "two", "three", "branch");
+        assertFailure(first.execute(first.newCommit("late").setDatabase(remaining)), FailureCode.DATABASE_READ_ONLY);
+        assertFailure(
+                first.execute(first.newRequest(DATABASE)
+                        .setPublishBranch(PublishBranch.newBuilder().setBranch("remaining"))),
+                FailureCode.DATABASE_READ_ONLY);
     }
 
     @Test
@@ -395,6 +421,12 @@ class TenantMoveTest {
 
         assertThatThrownBy(() -> first.updateDatabase(first.createBackup(), "other"))
                 .hasMessageContaining("UPDATE_REFUSED");
+    }
+
+    private String createBranch(String branch) {
+        String name = BranchNames.joinName(DATABASE, branch);
+        first.commit(first.newRequest(name).setCreateBranch(CreateBranch.getDefaultInstance()));
+        return name;
     }
 
     private static void move(TenantCluster source, TenantCluster target) {
