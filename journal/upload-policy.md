@@ -30,7 +30,10 @@ Safety is unchanged, because any node could already upload for any leader (R14),
 
 ## A database larger than its link
 
-`bench links --case database` offers 2,000 commits/s of 64 KiB on links of 100 MB/s. It has run only at a twentieth of that, once, on three shared cores: `--nodes 5 --shards 4 --rate 100 --link-mbit 40 --precompressed --warmup 55s --node-argument=--min-leaders=1`.
+`bench links --case database` offers 2,000 commits/s of 64 KiB on links of 100 MB/s. One run on 32 idle cores (f9209d7b, `--duration 30s`) acknowledged 2,004 a second, with a p50 of 87 ms, a p99 of 136 ms and 1.32 store bytes for each payload byte.
+No commit failed or was uncertain, no shard moved, and the slowest commit of the warm-up took 295 ms.
+
+An earlier build ran at a twentieth of that, once, on three shared cores: `--nodes 5 --shards 4 --rate 100 --link-mbit 40 --precompressed --warmup 55s --node-argument=--min-leaders=1`.
 It acknowledged the whole rate, which needs 1.3 links, with a p50 of 114 ms, a p99 of 524 ms and 1.09 store bytes for each payload byte. No commit failed, and the slowest of the warm-up took 3.0 s.
 At a tenth of the size in virtual time, the slowest commit of each settled second took 149 to 188 ms.
 
