@@ -91,6 +91,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 - [CPU for each commit](commit-cpu.md)
 - [CPU time of a real-size commit](real-size-cpu.md)
+- [What a small commit costs at a high rate](peak.md)
 - [Few busy threads](threading.md)
 - [Batching requests on gRPC streams](rpc-batching.md)
 - [Compiler and collector options](jvm-options.md)
