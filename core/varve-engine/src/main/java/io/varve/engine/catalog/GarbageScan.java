@@ -97,6 +97,10 @@ final class GarbageScan {
         long byteCount = 0;
         int hiddenCount = 0;
         for (int index = firstIndex; index < families.size(); index++) {
+// No expiry makes a sample garbage, and opening the family would read a page of each of its runs.
+if (families.get(index) == DatabaseFamily.USAGE_SAMPLES && !database.getDropped()) {
+continue;
+}
             ByteString suffix =
                     index == firstIndex && !continuation.isEmpty() ? continuation.substring(1) : ByteString.EMPTY;
             Cursor cursor = openCursor(
@@ -188,7 +192,7 @@ final class GarbageScan {
                         ? Keys.append(removeLastNumber(key), Keys.invertOrder(horizon))
                         : null;
             }
-            case USAGE_SAMPLES -> Keys.getPrefixEnd(databaseKey);
+            
             case BLOCKS -> skipLiveBlocks(entry.key().toByteArray(), Blocks.decodeBlock(Family.BLOCKS, entry.value()));
             default -> null;
         };
