@@ -97,10 +97,10 @@ final class GarbageScan {
         long byteCount = 0;
         int hiddenCount = 0;
         for (int index = firstIndex; index < families.size(); index++) {
-// No expiry makes a sample garbage, and opening the family would read a page of each of its runs.
-if (families.get(index) == DatabaseFamily.USAGE_SAMPLES && !database.getDropped()) {
-continue;
-}
+            // No expiry makes a sample garbage, and opening the family would read a page of each of its runs.
+            if (families.get(index) == DatabaseFamily.USAGE_SAMPLES && !database.getDropped()) {
+                continue;
+            }
             ByteString suffix =
                     index == firstIndex && !continuation.isEmpty() ? continuation.substring(1) : ByteString.EMPTY;
             Cursor cursor = openCursor(
@@ -192,7 +192,7 @@ continue;
                         ? Keys.append(removeLastNumber(key), Keys.invertOrder(horizon))
                         : null;
             }
-            
+
             case BLOCKS -> skipLiveBlocks(entry.key().toByteArray(), Blocks.decodeBlock(Family.BLOCKS, entry.value()));
             default -> null;
         };
@@ -212,18 +212,38 @@ continue;
         if (span.next() == null) {
             return Keys.getPrefixEnd(tableKey);
         }
-        // A restore does not record the last block id of its source, so the stride doubles until it passes that id, and
-        // then halves.
-        long blockId = block.getBlock().getId();
-        boolean hasPassedSpan = false;
-        for (long stride = MIN_STRIDE_IDS; stride >= MIN_STRIDE_IDS; stride = hasPassedSpan ? stride / 2 : 2 * stride) {
-            if (isNextBlockInSpan(tableKey, blockId + stride, span)) {
-                blockId += stride;
+        long blockId = findLateIdInSpan(tableKey, block.getBlock().getId(), span);
+        return blockId == block.getBlock().getId() ? null : Keys.append(tableKey, blockId);
+    }
+
+    /**
+     * Returns an id near the last of {@code span}, from {@code minBlockId} on. A restore does not record that id, but its own first one is
+     * above it. Each probe can read pages of every run, so the stride doubles from both ends until one passes the id, and then halves.
+     */
+    private long findLateIdInSpan(byte[] tableKey, long minBlockId, Lineage.Span span) {
+        long low = minBlockId;
+        long high = requireNonNull(span.next()).getFirstBlockId();
+        for (long stride = MIN_STRIDE_IDS; high - low > 2 * stride; stride *= 2) {
+            if (!isNextBlockInSpan(tableKey, low + stride, span)) {
+                high = low + stride;
+                break;
+            }
+            low += stride;
+            if (isNextBlockInSpan(tableKey, high - stride, span)) {
+                low = high - stride;
+                break;
+            }
+            high -= stride;
+        }
+        while (high - low > MIN_STRIDE_IDS) {
+            long middle = low + (high - low) / 2;
+            if (isNextBlockInSpan(tableKey, middle, span)) {
+                low = middle;
             } else {
-                hasPassedSpan = true;
+                high = middle;
             }
         }
-        return blockId == block.getBlock().getId() ? null : Keys.append(tableKey, blockId);
+        return low;
     }
 
     private boolean isNextBlockInSpan(byte[] tableKey, long minBlockId, Lineage.Span span) {
