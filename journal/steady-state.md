@@ -43,7 +43,7 @@ A block stays in the store for about 40 s beyond its retention. A round of recla
 | Task | It used to | Now |
 |---|---|---|
 | Release | Test every removed block that a retained version has | Pages and sections record their lowest removal version, and the scan skips those above the horizon |
-| Release after a restore | Test every live block from before the restore, at each later expiry | Doubling and halving strides find the end of the restored span |
+| Release after a restore | Test every live block from before the restore, at each later expiry | Doubling and halving strides find the end of the restored span. Starting them from both ends later cut the index bytes of a release in 100,000 blocks from 2.9 to 0.9 MB |
 | Purge | Read the database's whole key range in nine families | It skips sections without tombstones in whose range no other run has a key. That costs one page of each run |
 | Automatic compaction | List the whole table in each step | It lists 10,000 blocks. One window follows the newest blocks, and another cycles through the older ones |
 
