@@ -79,9 +79,9 @@ Each is one run on 32 idle cores, with no older build beside it. Neither of the 
 | `slow_store` | 1,072 | 1,847 |
 | `slow_keys` | 11,158 | |
 
-## A saturated partition still causes a collapse
+## A saturated partition caused a collapse
 
-In one run of 40,000 commits/s on 300 hosts, three of 72 simulators saturated from second 10. That is 4% of the keys. A quarter of the commits failed or were uncertain. **This is not fixed.**
+In one run of 40,000 commits/s on 300 hosts, three of 72 simulators saturated from second 10. That is 4% of the keys. A quarter of the commits failed or were uncertain. Only its onset is fixed.
 
 | Seconds | Takeovers | Attempted failovers | Leaders | Shards with a leader |
 |---|---|---|---|---|
@@ -89,14 +89,14 @@ In one run of 40,000 commits/s on 300 hosts, three of 72 simulators saturated fr
 | 40-70 | 528 | 56 | 73, 64, then 112 | about 230 |
 | 270-300 | 68 | 606 | about 79 | about 150 |
 
-So the collapse began with handovers, and evictions dominated only later. `ShardEvacuator` logged 964 offers for unreadable keys. It is the one reaction to a store fault that ignores `hasCommonStoreFault`.
+So the collapse began with handovers, and evictions dominated only later. `ShardEvacuator` logged 964 offers for unreadable keys. It was the one reaction to a store fault that ignored `hasCommonStoreFault`.
 
 These runs are in virtual time, with ten leaders, 32 shards and 13 to 30 nodes:
 
 | Fault | Result |
 |---|---|
 | 4 to 8% of the keys are slow or time out for all nodes, for 80 to 180 s | At most three takeovers and no eviction, in ten runs |
-| 4% time out only for the current leaders, for 150 s (`SaturatedPartitionTest`, an expected failure) | 99 to 118 takeovers on seeds 1 to 5, and no eviction. Seed 1 also has 118 without the changes of [the slowest failovers](failover-tail.md) |
+| 4% time out only for the current leaders, for 150 s (`SaturatedPartitionTest`) | 99 to 118 takeovers on seeds 1 to 5, and no eviction. Seed 1 also has 118 without the changes of [the slowest failovers](failover-tail.md) |
 | The same, with no offers during a common store fault | At most 32, so the test passes, on seeds 1 to 3 |
 | 8% time out only for the current leaders | Takeovers fail, and the log has three evictions, in one run |
 
@@ -106,7 +106,9 @@ These runs are in virtual time, with ten leaders, 32 shards and 13 to 30 nodes:
 - **The protection ends when the spares run out.** `hasCommonStoreFault` needs one spare for four leaders, and was false for that reason at all three evictions. An eviction also removes a node for 15 to 480 s.
   While the protection holds, it only delays the eviction by 60 s, which is too late to explain second 40.
 
-Stopping the offers during a common store fault is one condition, but it was not adopted. Three nodes of a large cluster that have really lost an endpoint would then keep their shards for as long as that lasts.
+**Offers now stop during a common store fault.** That was first rejected, because three nodes of a large cluster that have really lost an endpoint then keep their shards for as long as that lasts.
+A second full run then collapsed in the same way, and a [third, with the condition](full-load.md#full-runs-4-to-6), did not. A fault of the store harms every tenant and no operator can end it, while stopping the three nodes ends theirs.
+Their case is an expected failure in `SaturatedPartitionTest`. The two causes of evictions above remain.
 
 Three points are guesses. The real leaders probably failed where spares succeeded because a node has only 16 connections for reads, and 16 for writes, to each of 72 servers.
 The real evictions may have had the causes above. Retries may have tripled the input of the saturated simulators, but the model has no feedback from load to latency, and cannot show that.

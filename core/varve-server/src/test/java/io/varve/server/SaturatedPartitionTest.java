@@ -34,17 +34,8 @@ class SaturatedPartitionTest {
     private Set<String> leaderIds = Set.of();
 
     @Test
-    @ExpectedToFail(
-            value = "Each spare passes the trial, and has the same fault once it leads",
-            withExceptions = AssertionError.class)
     void shardsDoNotMoveRepeatedly() {
-        cluster.placementOptions = new PlacementOptions(LEADER_COUNT, /* growsWithCluster= */ true, 15_000);
-        IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
-        cluster.runSeconds(10);
-        FleetLoad load = new FleetLoad(cluster, DATABASE_COUNT);
-        checkState(
-                load.awaitPercentile(load.runFor(RATE, 8).commitMillis(), 100) < 1000,
-                "Commits are slow without a fault");
+        FleetLoad load = startCluster();
         long initialEpochSum = sumEpochs();
 
         cluster.testbed.store().getFaults().addRule(FaultKind.OUTAGE, () -> Duration.ofSeconds(10), this::isTimedOut);
@@ -54,6 +45,35 @@ class SaturatedPartitionTest {
         }
 
         assertThat(sumEpochs() - initialEpochSum).as("takeover count").isLessThanOrEqualTo(SHARD_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A lasting fault of several nodes counts as a fault of the store, so their shards stay",
+            withExceptions = AssertionError.class)
+    void nodesThatLostThePartitionForGoodHandOverTheirShards() {
+        FleetLoad load = startCluster();
+        leaderIds = Set.copyOf(VirtualCluster.getLeaderIds(cluster.getProcess(0)));
+
+        cluster.testbed.store().getFaults().addRule(FaultKind.OUTAGE, () -> Duration.ofSeconds(10), this::isTimedOut);
+        load.runFor(RATE, FAULT_SECONDS);
+
+        assertThat(VirtualCluster.getLeaderIds(cluster.getProcess(0)).stream()
+                        .filter(leaderIds::contains)
+                        .distinct())
+                .as("affected nodes that still lead")
+                .hasSizeLessThan(LEADER_COUNT / 2);
+    }
+
+    private FleetLoad startCluster() {
+        cluster.placementOptions = new PlacementOptions(LEADER_COUNT, /* growsWithCluster= */ true, 15_000);
+        IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
+        cluster.runSeconds(10);
+        FleetLoad load = new FleetLoad(cluster, DATABASE_COUNT);
+        checkState(
+                load.awaitPercentile(load.runFor(RATE, 8).commitMillis(), 100) < 1000,
+                "Commits are slow without a fault");
+        return load;
     }
 
     private boolean isTimedOut(StoreRequest request) {

@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While the node has a {@link StoreFault}, it offers a few shards to one node after another. It hands them over only once the fault
  * has outlasted the first successful trial by {@link #CONFIRMATION_MILLIS}. Invariant: a fault that all nodes have moves no shard.
+ * Nor does one that many nodes of a large cluster have. An overloaded part of the store fails for leaders and works for idle spares, so each
+ * target would pass its trial and then have the same fault (journal/large-clusters.md).
  *
  * <p>Example: nodes A and B cannot write index files, and C can. B declines the offer of A, and C accepts it. Twelve seconds later, A and B
  * begin to hand their shards to C. Had C recovered from a common outage only a few seconds before them, nothing would have moved.
@@ -59,7 +61,7 @@ final class ShardEvacuator {
         if (!fault.isPresent()) {
             handoverStartMillis = Long.MAX_VALUE;
             triedIds.clear();
-        } else if (!isOffering && !ledShards.isEmpty()) {
+        } else if (!isOffering && !ledShards.isEmpty() && !placement.hasCommonStoreFault()) {
             selectTarget(placement).ifPresent(target -> offerShards(fault, selectShards(fault, ledShards), target));
         }
     }
