@@ -99,3 +99,9 @@ Computing the answer in `get_erasure` alone would need no stored state, but its 
 
 A policy expired versions, but never rewrote a block, so a replaced row stayed for good and the erasure stayed blocked. The leader now rewrites the blocks that have a mark in the oldest retained version. Rewriting every
 marked block at each expiry would rewrite a table with scattered corrections ten times in a retention. This does it once, at the price that the row lasts for two retentions.
+
+## Contention on idle cores
+
+`bench upserts --shards 4` on 32 idle cores had a median of 294 to 325 ms alone in three runs. Beside eight other upserters, appends and compaction, an early build had a p99 of 1.5 to 1.6 s.
+With the merging of scattered blocks and immediate retries, and `--checkpoint-delay 0s --warmup 1s`, two runs had 1,862 and 1,691 ms, and a third exceeded its time limit. The target is 1,500 ms.
+In one run with `--upserts 100` on 4 busy cores, each wrote 0.44 MB, and the blocks that overlap one day rose from 6.1 to 10.1.

@@ -94,3 +94,5 @@ The last was not kept, because one of 30 seeds then missed the limit of `Standby
 One seed of six still missed the limit of 1 s. After later changes to the planner all six pass, with a margin that was not measured. Standbys are chosen without regard to the load that they would inherit, which is the next thing to change.
 
 When 10 of 30 nodes are killed at once, with all 8 leaders, the slowest commit takes 469 and 503 ms on two seeds. That is in virtual time without CPU costs, at 1,000 commits/s.
+
+

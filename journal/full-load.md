@@ -90,7 +90,7 @@ Commit 755c8aa5 with default options, on 300 hosts and 72 simulators of 4 cores.
 | USD per million commits | 1.69 | 1.75 |
 
 Run 2 is verified only to 88%, and its verdict is therefore `failed`. I started another run on its machines while the four hosts with the most work were still verifying, which ended them.
-A partition of 30 hosts was meant for the last seconds of run 3, but those show no effect of it, so it probably began after the load. **A partition and a power loss remain untested at this size.**
+A partition of 30 hosts was meant for the last seconds of run 3, but those show no effect of it, so it probably began after the load.
 In the first 20 s of run 3, whose ramp took 25 s, the p99 was 2.9 to 4.3 s.
 
 ### Where the time goes
@@ -154,9 +154,95 @@ The machines mostly wait, and a commit waits mostly for the store. The median le
 - **The bill is 1.69 USD per million commits,** against 1.00 on three large nodes. 89 leaders write 8,600 segments a second of 330 KB each (1.08 USD), uploads cost 0.27, and the streams' records 0.14.
   Fewer, larger leaders need faster links than these machines have, and the links' assumed rate grows only every ten minutes.
 
+## Full runs 4 to 6
+
+These are commit 7e6ffb32 on one set of 372 machines, whose hypervisors withheld much more CPU time than in runs 2 and 3. Each run has consecutive windows. All three were verified whole, without a violation.
+
+| | Run 4 | Run 5 | Run 6, with the fix below |
+|---|---|---|---|
+| Simulators | The fastest in a test of 8 s | Those that had lost the least CPU time in run 4 | As in run 5 |
+| CPU time withheld in the first window: median machine; worst simulator | 10%; 54% | 5%; 36% | 2%; 32% |
+| First window, without injected faults | 300 s | 300 s | 60 s |
+| Its p50, p99 ms | 326, failures | 68, 523 | 67, **169** |
+| Its p99 of one write, ms | 5,665 | 175 | 126 |
+| Its failed, uncertain commits, of 12 million or 2.4 | 1,723,522, 1,225,281 | 1,312, 1,076 | 0, 0 |
+| 60 s with a leader killed every 10 s: p99; failed, uncertain | 711,199, 491,565 | 68,378, 81,271 | **177** ms; 0, 0 |
+| 15 s in which 30 nodes are paused and then killed: failed, uncertain | 151,274, 124,713 | 34,646, 44,922 | Not run |
+| Commits verified | 17,392,116 | 17,399,094 | 9,999,659 |
+
+**Runs 4 and 5 collapsed, and did not recover.** In run 4, three simulators lost 55 to 70% of their CPU time from second 10, and hundreds of handovers followed from second 40.
+Run 5 had a p99 of 146 to 190 ms in 18 of its first 26 intervals of 10 s, and 0.2 to 4.7 s in the others. From second 260 it had the same handovers. One simulator lost 20 to 50% then, which is the probable trigger.
+The later windows of both runs began during the collapse, so they say nothing about their own faults. **The loss of a tenth of the nodes therefore has no valid measurement at this size.**
+
+The collapses were reproduced in virtual time, and [one condition](large-clusters.md#a-saturated-partition-caused-a-collapse) stops those handovers. The remaining machine time allowed one shorter run with it.
+Its last window had two faults from outside:
+
+| Seconds | Fault | p99 of each 10 s | Takeovers | Failed or uncertain |
+|---|---|---|---|---|
+| 124 to 172 | Two simulators are limited to 450 Mbit/s, of the 630 that they need | 174 to 198 ms | 13, and none after second 140 | 0 |
+| 188 to 198, give or take 4 | 30 hosts are cut off from all others, and from the store | 13 to 14 s | 49 | 0, also on those hosts |
+
+The commits of the 30 hosts had to wait. But the others also had a p99 of 1.8 s in that window, and their slowest took 37 s, which was not traced.
+**Run 6 is no controlled comparison.** The machines were calmer, a narrow link is not a starved processor, and no run had that fault without the fix.
+Nor is a regression since run 2 excluded: the builds differ in [failover](failover-tail.md), and run 2 met no saturated simulator.
+
+### Where the time goes in run 6
+
+This is its first window. The limits are counted as for run 2.
+
+| Quantity | Measured | Limit | Ratio |
+|---|---|---|---|
+| Typical commit | 66.9 ms | 49.2 ms | 1.36 |
+| p99 | 169 ms | 128 ms | 1.32 |
+| Node CPU time for a commit, on all 300 nodes | 1,996 µs | 70 µs | **29** |
+| Bytes into the store | 5.6 GB/s | 2.6 GB/s | 2.2 |
+
+| Phase | Starts at s | Half of the machines had finished | 90% | The last | Why the last were last |
+|---|---|---|---|---|---|
+| Start | 0 | 4.0 | 5.1 | 7.7 | 20 to 56% withheld |
+| Join | 8.1 | 37.3 | 37.4 | 37.8 | Waiting for all 300 nodes |
+| Create the databases, start the workers | 36.9 | 45.6 | 47.2 | 55.0 | 83 to 94% busy, or 40% withheld |
+| Warm-up and three windows | 55.3 | 320.7 | 320.8 | 321.5 | By the clock |
+| Drain | 320.5 | 330.8 | 331.0 | 331.6 | Commits that the partition had delayed |
+| Exchange of records | 332.2 | 333.8 | 334.1 | 337.2 | 37 to 50% withheld |
+| Verification | 337.4 | 341.7 | 344.0 | 351.2 | 50% withheld, or the busiest database |
+
+| Share of a machine's CPU time: median (90th percentile) | 88 leaders | 212 spares | 72 simulators |
+|---|---|---|---|
+| The node or the simulator | 13% (19%) | 2% (8%) | 9% (13%) |
+| The worker | 5% (7%) | 5% (7%) | |
+| The kernel's network and the tunnel | 17% (20%) | 7% (10%) | 16% (18%) |
+| Withheld | 3% (9%) | 2% (20%) | 2% (10%) |
+| Idle | 62% (67%) | 81% (88%) | 72% (77%) |
+
+| Stage of one commit, ms | Typical | Mean of the slowest 1% |
+|---|---|---|
+| The generator, the client's queue and earlier attempts | 1.3 | 28.9 |
+| Network and RPC, both ways | 4.2 | 38.2 |
+| Admission, the shard's queue and the decision | 0.5 | 43.4 |
+| Upload by another node | 0.4 | 52.1 |
+| Waiting for the segment to close | 7.2 | 8.1 |
+| The log's store write | **50.7** | **83.3** |
+| Earlier segments, release and completion | 2.7 | 17.5 |
+| Total | 67.0 | 271.5 |
+
+The obstacles of run 2 remain. The first one is now stability, though: a hundred leaders depend on single keys for their roots, packs and uploads, and several mechanisms can mistake a slow part of the store for a faulty node.
+
+## Other runs on one machine
+
+These are single runs of 5cb62e0a on 32 cores, with `fleet --block-size 65536 --precompressed --store-discards-bodies --warmup 20s --duration 60s`.
+
+| Options | p99 ms | One write | Failed | CPU seconds withheld |
+|---|---|---|---|---|
+| `--rate 8000`, segments of 1.5 MiB | 138 | 107 | 0 | 3 |
+| `--nodes 1 --rate 12000` | 162 | 111 | 0 | 90 |
+| `--rate 18000` | Failures | 5,558 | 58,647, and 576 reads | 192 |
+
+The last saturated the machine or the simulator, and was not repeated. An earlier, shorter run at that rate had a p99 of 161 ms. Segments of 2 MiB had 157 ms and 0.48 USD in a window of 20 s.
+
 ## The cost on one machine
 
 These changes left the slice on 32 cores as it was. Three alternating runs of 60 s gave a p99 of 108 to 109 ms on 03cb2e72 and 106 to 109 ms on cca0adec, with 591 to 682 and 571 to 602 µs of node CPU time.
 
 `failover` ran three times on cca0adec alone, with windows of 30 s. Its stalls were 125 to 240 ms after SIGTERM, 492 to 1,131 after SIGKILL and 704 to 818 after SIGSTOP. An earlier set of runs, before these changes, had 103 to 193, 580 to 782 and 643 to 731.
-So each worst run is worse, and **a regression is not excluded**. Credits before a re-send add a round trip, and clients now probe later. Neither was measured alone during a failover.
+A later [alternating comparison](failover-at-full-load.md) showed no regression in the medians.

@@ -60,3 +60,16 @@ Python's variants ran in turn in one process that closed DuckDB in the backgroun
 **Both still miss the target**, and so does the wide table. The suspicion about Python's thread for each page was wrong: the scan takes about 390 ms on four busy cores, and longer on 32 idle ones.
 That fewer decoders are faster points to the hand-over of the GIL after each short Arrow call, but no profile confirms it. One call for each page would need native code.
 In Java, dictionaries are still expanded to a string for each row, which DuckDB hashes again.
+
+## Beside Lance and Delta
+
+`python/benchmarks/peers.py` ran once for each format, from Python on 4 cores of a busy machine, so its times are indications. Lance and Delta used the local disk. Each cell has the orders, and then the wide rows.
+
+| Job | Varve | Lance 0.38 | Delta 0.18 |
+|---|---|---|---|
+| Scan all rows, s | 0.88, 0.23 | 1.6, 0.17 | 0.75, 0.66 |
+| One key, s | 0.07, 0.27 | 0.10, 0.30 | 0.14, 1.5 |
+| Upsert 1,000 random keys, s | 0.41, 0.27 | 1.6, 0.41 | 24, 26 |
+| Its data files, MB | 0.02, 0.22 | 0.18, 0.73 | 574, 607 |
+| Its changes, s | 0.70, 1.6. With `delete_columns`: 0.12, 0.13 | | |
+| Delete 108 or 398 scattered rows, s | 9.4, 20 | 0.49, 0.14, by marks | 15, 17 |

@@ -46,7 +46,7 @@ Two more were avoided by reading Spark's interfaces. Task results can travel wit
 
 ## Speed
 
-[Performance](../docs/performance.md#spark) has the comparison. All figures here are from 4 cores of a busy machine, and from single runs of 3 to 5 repetitions. `generate_events.py` writes the wide data set.
+The comparison is [below](#the-comparison-with-parquet). All figures here are from 4 cores of a busy machine, and from single runs of 3 to 5 repetitions. `generate_events.py` writes the wide data set.
 
 The first version already met both targets, because Spark reads the decoded Arrow vectors in place. The slowest case is the wide text. A full scan of a set like it cost 5.7 CPU seconds in Spark's process, against 9.3 for Parquet.
 By a profile, about 1.5 of those are the connector's, and the rest mostly the query's hash of each value. With a block cache of a quarter of the table, the node added 0.85 and the store 0.37, and the scan took 2.3 s instead of 2.0.
@@ -65,3 +65,17 @@ What stands in the way now is latency, not CPU time:
 | A stream that catches up | 16,000 appends a second, but 90 upserts | The driver plans each upsert's version in turn, and its 10 deleted rows were in 10 blocks |
 
 The tests other than `FaultTest` also passed once on Spark 4.0.1 and 4.3.0.
+
+## The comparison with Parquet
+
+`connectors/spark/benchmark.py` runs one Spark on the same rows in Varve, on the simulated S3, and in Parquet with zstd, on local disk. These are the ranges of three alternating runs after two warm-ups, so both sides read from their caches.
+Spark, one node and the store shared 4 cores of a busy machine, so the times are indications. The target for a full scan is 1.5 times Parquet's time.
+
+| Seconds | 20 million orders: Varve | Parquet | 1.6 million events of 40 columns: Varve | Parquet |
+|---|---|---|---|---|
+| All columns | 2.7 to 2.9 | 3.3 to 4.4 | 2.6 to 3.1 | 2.8 to 3.6 |
+| Two columns | 0.65 to 0.85 | 1.0 to 1.2 | 0.45 to 0.59 | 0.41 to 0.54 |
+| One day | 0.22 to 0.26 | 1.5 to 1.9 | 0.46 to 0.50 | 0.77 to 0.89 |
+| Copy the Parquet files | 9.9 to 10.8 | 15.8 to 16.8 | 8.9 to 9.1 | 9.3 to 10.0 |
+
+One day of 90 orders fetches 1.13 times its share of the table's bytes (target 2).

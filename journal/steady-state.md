@@ -83,3 +83,24 @@ Concurrent reads of neighbors in one object [already shared a request](block-sca
 - **Removals in random order** touch every page of the oldest run. A release then passes over its entries without decoding them, and a purge rewrites each section that had one.
 - **A release still tests** each marked block, each block that only a tag retains, and each retained truncation.
 - **A new leader's automatic compaction** starts at a table's first block. For 33 million blocks, that is 6,600 steps before it reaches the newest.
+
+## The measured runs
+
+[`bin/varve bench steady`](../dev/benchmarks.md#steady-state) offers 2,000 commits/s of 64 KiB to 4 MB from 2,400 clients, with key filters of ten times their cache. The first two rows ran alternately on the same machine, with
+`--no-control --keys 2000000 --warmup 25s --duration 24s`. The others are scaled, on one node and four shared cores. No request failed or was uncertain, and verification found no violation.
+
+| Run | Runs, window | p99 ms: 64 KiB | Up to 512 KiB | Larger | Store bytes a payload byte (target 2.6) | USD per million commits |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 3, 24 s | 114 to 121 | 115 to 127 | 291 to 301 | 2.13 to 2.17 | 2.1 |
+| An earlier build, without the disk cache | 3, 24 s | 421 to 439 | 426 to 435 | 617 to 657 | 2.07 to 2.11 | 7.4 to 7.9 |
+| 170 commits/s | 3, 60 s | 96 to 106 | 98 to 116 | 237 to 268 | 2.14 to 2.21 | |
+| Its control, without deletion and reads | 3, 60 s | 94 to 98 | 99 to 115 | 244 to 274 | | |
+| 62 commits/s | 1, 1 h | 96 | 106 | 333 | 2.22 | |
+| 120 commits/s, `--rows`, default cache | 1, 240 s | 104 | 118 | 260 | **2.85** | |
+
+At 170 commits/s, the p99 of each size class was 0.86 to 1.10 times the control's (target 1.2). The full load has not run with its control, and its windows lack most repacking.
+Throughout the hour, the store held 290 to 338 MiB of packs and uploads, while 20 GiB were committed. Only the index grew, because the ledger keeps each request for seven days.
+
+A commit above 1 MiB takes 40 to 45 ms longer, because its blocks are uploaded before the log write. In one scaled run of `bench sizes`, the median was 54 ms for 64 KiB, 62 for 950 kB, 108 for 1.15 MB, 172 for one block of 4 MB and 120 for 4 MB in 60 blocks.
+
+One later run of 5cb62e0a had its control and windows of 60 s. The host withheld 1,268 CPU seconds from it. Its p99 was 3.1 s, 21 times the control's, and one read failed. It was not repeated, so the cause is not established.

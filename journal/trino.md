@@ -59,3 +59,18 @@ A `read` token must not be able to delay an erasure, so a catalog can have a sep
 
 A plugin that is installed in a test's own process shares Trino's class loader. From a directory, every task failed until the plugin had its own copy of Jackson's Blackbird module.
 The tests therefore start the server as a process. They use Trino 483, because two libraries of the server of 484 could not be downloaded.
+
+## The comparison with Parquet
+
+[`ScanBenchmark`](../dev/benchmarks.md#trino) runs one Trino on the same rows in Varve and in Parquet. These are medians of three alternating runs, without store latency except in the last row, in which the nodes' caches help. Trino, three nodes and the store shared
+4 cores of a busy machine, so the times are indications. The target for a full scan is 1.5 times Parquet's time.
+
+| Query | Varve ms | Parquet ms, on the same store | On local disk |
+|---|---|---|---|
+| 20 million orders, all 9 columns | 2,022 | 1,900 | 1,628 |
+| 1 million tickets with text, all 42 columns | 2,089 | 1,894 | 1,712 |
+| Orders, a sum grouped by two columns | 767 | 627 | 458 |
+| Tickets, a search in one text column | 806 | 665 | 409 |
+| All columns of the orders, with the latency of S3 | 1,393 | 2,826 | 1,394 |
+
+One day of 90 fetches 1.1 times its stored bytes of the orders, and 1.3 times of the tickets (target 2).
