@@ -30,6 +30,9 @@ public final class Restorer {
         new Retention(decision.getView(), name, database)
                 .checkRetained(restore.hasTables() ? restore.getTables().getVersion() : restore.getVersion());
         PreparedCommits.undoIfPresent(decision, name, database);
+        if (database.hasFork()) {
+            Usage.countBranchVersion(decision, name, usage -> {});
+        }
         DatabaseEntry.Builder restored = database.toBuilder().setImportVersion(Removals.getImportVersion(database));
         return Response.newBuilder()
                 .setReceipt(

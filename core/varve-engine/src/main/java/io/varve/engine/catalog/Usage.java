@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Keeps the usage counters in each database's entry, which every commit writes anyway. */
 public final class Usage {
@@ -147,13 +148,19 @@ public final class Usage {
 
     /** Charges a commit of the branch {@code name} to the rate quota and the activity of its parent. */
     static void chargeParent(Decision decision, String name, Quotas quotas, long writtenBytes) {
+        countBranchVersion(decision, name, usage -> {
+            quotas.chargeCommit(usage, decision.getLeaseTimeMillis());
+            usage.setWrittenBytes(usage.getWrittenBytes() + writtenBytes);
+        });
+    }
+
+    /** Counts a version of the branch {@code name} in its parent's usage, to which {@code charge} adds any other cost. */
+    static void countBranchVersion(Decision decision, String name, Consumer<UsageEntry.Builder> charge) {
         String parentName = BranchNames.getDatabase(name);
         DatabaseEntry parent = Databases.getDatabase(decision.getView(), parentName);
         UsageEntry.Builder usage = getUsage(parent).toBuilder();
-        quotas.chargeCommit(usage, decision.getLeaseTimeMillis());
-        usage.setBranchCommitCount(usage.getBranchCommitCount() + 1)
-                .setWrittenBytes(usage.getWrittenBytes() + writtenBytes);
-        putActivity(decision, parentName, parent, usage);
+        charge.accept(usage);
+        putActivity(decision, parentName, parent, usage.setBranchCommitCount(usage.getBranchCommitCount() + 1));
     }
 
     private static void putActivity(Decision decision, String name, DatabaseEntry stored, UsageEntry.Builder usage) {

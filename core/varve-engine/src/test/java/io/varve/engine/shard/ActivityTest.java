@@ -10,8 +10,10 @@ import io.varve.protocol.v1.CreateBranch;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.GetUsage;
 import io.varve.protocol.v1.InternalContext;
+import io.varve.protocol.v1.PublishBranch;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.Restore;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -153,6 +155,26 @@ class ActivityTest {
                         .setReadCount(1)
                         .setReadBytes(blockBytes)
                         .build());
+    }
+
+    @Test
+    void restoreOfABranchCountsAndItsPublicationWritesNoBytes() {
+        String branch = BranchNames.joinName(DATABASE, "trial");
+        cluster.commit(cluster.newCommit("one"));
+        long blockBytes = getActivity(cluster, DATABASE, 0).getWrittenBytes();
+        cluster.commit(cluster.newRequest(branch).setCreateBranch(CreateBranch.getDefaultInstance()));
+        long version =
+                cluster.commit(cluster.newCommit("two").setDatabase(branch)).getVersion();
+
+        cluster.commit(cluster.newRequest(DATABASE)
+                .setPublishBranch(PublishBranch.newBuilder().setBranch("trial")));
+        assertThat(cluster.readLatest(DATABASE)).containsExactly("one", "two");
+        assertThat(getActivity(cluster, DATABASE, 0).getWrittenBytes()).isEqualTo(2 * blockBytes);
+        assertThat(getActivity(cluster, DATABASE, 0).getCommitCount()).isEqualTo(3);
+
+        cluster.commit(
+                cluster.newRequest(branch).setRestore(Restore.newBuilder().setVersion(version - 1)));
+        assertThat(getActivity(cluster, DATABASE, 0).getCommitCount()).isEqualTo(4);
     }
 
     private static Activity getActivity(TenantCluster cluster, String name, long startMillis) {
