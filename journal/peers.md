@@ -80,3 +80,8 @@ At 20,000/s the binding still adds 28 to 108 ms at p99, so at that rate those tw
 
 A `provided` dependency would keep the peers out of the release, but every build would download them. They are modules of
 the Maven profile `peers` instead, built by `peers/build` on first use and added to one child process's class path.
+
+## Release 0.5.0
+
+Three runs of `blocks --block-size 65536 --peer slatedb --store-profile s3-wide --warmup 15s --duration 60s` on bec8f841 and 32 idle cores had a p50 of 43 to 44 ms, against SlateDB's 83 to 87.
+The p99 was 0.72 to 0.73 times one write's, so [its ratio to SlateDB's](../docs/performance.md#beside-slatedb) depends mostly on that peer's spread. A million commits cost 0.97 USD, against 0.10.
