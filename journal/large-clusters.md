@@ -113,6 +113,11 @@ Their case is an expected failure in `SaturatedPartitionTest`. The two causes of
 Three points are guesses. The real leaders probably failed where spares succeeded because a node has only 16 connections for reads, and 16 for writes, to each of 72 servers.
 The real evictions may have had the causes above. Retries may have tripled the input of the saturated simulators, but the model has no feedback from load to latency, and cannot show that.
 
+## 300 processes on one machine
+
+`bench members` completes with 24 nodes. With 300 on 32 idle cores and `--rate 100 --databases 1200`, it was stopped after 286 s, in which it had used 31 cores and not finished its start. The cause was not traced.
+So the cost of an idle node among 300 is not measured. On 300 separate hosts, all nodes joined within 29 to 39 s.
+
 ## What failed
 
 - Counting the standbys' own weights when choosing them: two seeds above 1,000 ms.

@@ -63,5 +63,5 @@ without it that is delayed through a whole move can still commit after a resolve
 `MoveUnderLoadTest` does it with real processes and the commands of the manual.
 
 That test prints for how long writes were refused, against a target of 10 s. It has twelve workers, one node in each cluster and the `s3` simulator, and starts a JVM for each of the four commands.
-Two runs had four CPUs of a shared machine of 32, so they are only indications, and no idle machine was measured. A move took 7.6 s at a load average of 59, and 12.8 s at 83.
-With each command killed once and repeated, it took 13.9 and 15.1 s. Inside one process on `file://` stores, the last backup and update of a database of 10 GB took about 2 s with 23,810 commits, and 5 to 6 s with 152,588.
+Two runs had four CPUs of a shared machine of 32, so they are only indications. A move took 7.6 s at a load average of 59, and 12.8 s at 83.
+With each command killed once and repeated, it took 13.9 and 15.1 s. One run on 32 idle cores took 7.2 s, and 11.1 s with the kills. Inside one process on `file://` stores, the last backup and update of a database of 10 GB took about 2 s with 23,810 commits, and 5 to 6 s with 152,588.
