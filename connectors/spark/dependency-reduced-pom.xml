@@ -3,7 +3,7 @@
   <parent>
     <artifactId>varve-parent</artifactId>
     <groupId>io.varve</groupId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <modelVersion>4.0.0</modelVersion>
@@ -208,7 +208,7 @@
     <dependency>
       <groupId>io.varve</groupId>
       <artifactId>varve-local-cluster</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
       <scope>test</scope>
       <exclusions>
         <exclusion>
@@ -224,7 +224,7 @@
     <dependency>
       <groupId>io.varve</groupId>
       <artifactId>varve-sql</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
       <scope>test</scope>
       <exclusions>
         <exclusion>
