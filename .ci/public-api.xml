@@ -78,10 +78,6 @@
             </includes>
             <!-- Intended changes. The changelog gives the upgrade step of each. -->
             <excludes>
-              <exclude>io.varve.client.Snapshot#getNameChangeTimes()</exclude>
-              <exclude>io.varve.client.ChangeFeed#pollAsync()</exclude>
-              <exclude>io.varve.table.TableValidator#keepsNames(io.varve.table.TableValidator)</exclude>
-              <exclude>io.varve.table.RowCodec#decodeRows(io.varve.protocol.v1.ReadRows, byte[])</exclude>
             </excludes>
           </parameter>
         </configuration>

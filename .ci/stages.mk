@@ -57,7 +57,7 @@ LONGEST_MODULES := dev/varve-tools apps/varve-cli dev/varve-verify api/varve-sql
 MODULE_NAMES := $(notdir $(LONGEST_MODULES) $(filter-out $(LONGEST_MODULES),$(MODULES)))
 DEFAULT_STAGES := $(addprefix tests-,$(MODULE_NAMES))
 SLOW_STAGES := $(addprefix slow-tests-,$(MODULE_NAMES))
-RELEASE_STAGES := $(addprefix previous-release-,0.4.0 0.3.0 0.2.0 0.1.0)
+RELEASE_STAGES := $(addprefix previous-release-,0.5.0 0.4.0 0.3.0 0.2.0 0.1.0)
 MODEL_STAGES := $(patsubst dev/models/%.pml,model-%,$(wildcard dev/models/*.pml))
 
 QUICK_SETUP_STAGES := build tools python-tools
@@ -98,6 +98,8 @@ spark-tools: newest-python-tools
 trino-tools:
 	$(RUN) 'examples/trino/find-jdk || CONDA_PKGS_DIRS=$(SCRATCH_DIRECTORY)/jdk-packages $(CREATE_ENVIRONMENT) $(TRINO_TOOLS) openjdk=25'
 
+# The archive of 0.5.0 has the Trino plugin, which needs its JDK.
+previous-release-0.5.0: trino-tools
 $(RELEASE_STAGES): previous-release-%:
 	$(RUN) '.ci/build-previous-release $*'
 

@@ -54,7 +54,7 @@ class UpgradeReplayTest {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"0.2.0, false", "0.3.0, false", "0.4.0, false", "0.4.0, true"})
+    @CsvSource({"0.2.0, false", "0.3.0, false", "0.4.0, false", "0.4.0, true", "0.5.0, false", "0.5.0, true"})
     void repeatedCommandsHaveNoEffect(String release, boolean usesKeys) throws Exception {
         URI storeUri = Files.createDirectory(directory.resolve("store")).toUri();
         Map<List<String>, JsonNode> resultsByCommand = new LinkedHashMap<>();

@@ -97,7 +97,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0"})
     void storeOfCrashedNodeIsReadableAndItsBackupRestores(String release) throws Exception {
         URI storeUri = createStore("store");
         URI backupUri = createStore("backup");
