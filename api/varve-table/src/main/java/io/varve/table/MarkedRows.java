@@ -13,7 +13,7 @@ import java.util.OptionalLong;
 
 /**
  * Removes the rows that upserts have replaced from their blocks, so that an expiry can erase them. An upsert only <em>marks</em> such a row,
- * and no read returns it. {@code varve expire} first calls {@link #removeAllRows}, and a program that needs an erasure must do the same.
+ * and no read returns it. {@code varve expire --keep-versions 1} first calls {@link #removeAllRows}, and a program that needs an erasure must do the same.
  */
 public final class MarkedRows {
     /** The copy of each block may inherit marks from concurrent upserts. */
@@ -55,6 +55,11 @@ public final class MarkedRows {
             version = OptionalLong.of(result.version());
             maxBlockCount = survey.blockCount - Math.max(1, result.removedBlockCount() / 2);
         }
+    }
+
+    /** Returns the number of blocks that {@link #removeAllRows} would rewrite in {@code snapshot}. */
+    public static long countMarkedBlocks(Snapshot snapshot) {
+        return surveyTables(snapshot).blockCount;
     }
 
     private static Survey surveyTables(Snapshot snapshot) {

@@ -190,6 +190,19 @@ class InterruptedCommandTest extends TableCommandTestBase {
     }
 
     @Test
+    void declinedExpiryRewritesNoMarkedRow() throws Exception {
+        importText("t", "rows.csv", "id,name\n1,a\n2,b\n").assertExitCode(0);
+        importText("t", "rows.csv", "id,name\n2,c\n", "--upsert-key=id").assertExitCode(0);
+        Process terminal = startAtPrompt("expire " + database + " --keep-versions=1");
+
+        terminal.getOutputStream().write("n\n".getBytes(UTF_8));
+        terminal.getOutputStream().flush();
+
+        assertThat(terminal.waitFor()).isOne();
+        assertThat(getLatestVersion()).isEqualTo(2);
+    }
+
+    @Test
     void interruptedRestoreIsUncertain() throws Exception {
         URI backup = Files.createDirectory(directory.resolve("backup")).toUri();
         runJson("backup", "create", database, "--to=" + backup, "--store=" + storeUri)

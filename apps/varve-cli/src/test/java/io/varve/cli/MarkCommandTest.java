@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every command that reads, copies or erases rows, on a table with a marked row. */
 class MarkCommandTest extends TableCommandTestBase {
@@ -110,19 +112,40 @@ class MarkCommandTest extends TableCommandTestBase {
         assertThat(queryRows("SELECT list(name ORDER BY id) FROM t")).isEqualTo("[[['a','y','z','v']]]");
     }
 
-    @Test
-    void expiryCountsFromTheVersionThatAppliedTheMarks() throws IOException {
+    @ParameterizedTest
+    @CsvSource({
+        "--keep-versions=1, 3",
+        "--older-than=0s, 3",
+        "--keep-versions=2, 1",
+        "--keep-versions=1 --observed-version=2, 2",
+        "--keep-versions=2 --observed-version=2, 1",
+        "--before-version=2, 2"
+    })
+    void expiryReachesTheHorizonOfItsDryRun(String rule, long horizon) throws IOException {
         markRow("old");
-        runJson("expire", database, "--keep-versions=1", "--dry-run").assertExitCode(0);
+        JsonNode estimate = runExpiry(rule + " --dry-run").parseJson(0);
         assertThat(runJson("history", database).parseJson(0).findValuesAsText("marked_rows"))
                 .containsExactly("1", "0", "0");
 
-        JsonNode result = runJson("expire", database, "--keep-versions=1", "--observed-version=2", "--yes")
-                .parseJson(0);
+        JsonNode result = runExpiry(rule + " --yes").parseJson(0);
 
-        assertThat(result.get("horizon").asLong()).isEqualTo(3);
+        assertThat(result.get("horizon").asLong()).isEqualTo(horizon);
+        assertThat(Stream.of("horizon", "version_count", "rewritten_block_count")
+                        .map(name -> estimate.get(name).asLong()))
+                .containsExactly(horizon, horizon, 1L);
         assertThat(runJson("blocks", database, "t").parseJson(0).findValuesAsText("marked_rows"))
                 .containsOnly("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--older-than=30d, 0", "--keep-versions=3, 0", "--keep-versions=1 --observed-version=9, 3"})
+    void expiryThatRemovesNothingMakesNoVersion(String rule, int exitCode) throws IOException {
+        markRow("old");
+
+        runExpiry(rule + " --yes").assertExitCode(exitCode);
+
+        assertThat(runJson("history", database).parseJson(0).findValuesAsText("version"))
+                .containsExactly("2", "1", "0");
     }
 
     @Test
@@ -158,6 +181,10 @@ class MarkCommandTest extends TableCommandTestBase {
 
         assertThat(isStored(secret)).isFalse();
         assertThat(queryRows("SELECT list(name ORDER BY id) FROM t")).isEqualTo("[[['a','new','c']]]");
+    }
+
+    private CommandResult runExpiry(String options) {
+        return runJson((Object[]) ("expire " + database + " " + options).split(" ", -1));
     }
 
     /** Makes versions 1 and 2. */

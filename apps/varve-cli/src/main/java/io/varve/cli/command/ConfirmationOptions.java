@@ -40,6 +40,16 @@ public final class ConfirmationOptions {
     public Fields runConfirmed(
             Job job, Supplier<ReleaseEstimate> estimator, Function<Optional<ReleaseEstimate>, Fields> mutation)
             throws IOException {
+        return runConfirmed(job, estimator, "", mutation);
+    }
+
+    /** {@code furtherEffect} continues the prompt's question. */
+    public Fields runConfirmed(
+            Job job,
+            Supplier<ReleaseEstimate> estimator,
+            String furtherEffect,
+            Function<Optional<ReleaseEstimate>, Fields> mutation)
+            throws IOException {
         if (isDryRun) {
             ReleaseEstimate estimate = estimator.get();
             return new Fields()
@@ -61,12 +71,13 @@ public final class ConfirmationOptions {
             ReleaseEstimate estimate = estimator.get();
             String answer = BlockingInput.readInterruptibly(() -> console.get()
                     .readLine(
-                            "Permanently remove %d versions and %d blocks (%,d bytes) of database '%s'? [y/N] ",
+                            "Permanently remove %d versions and %d blocks (%,d bytes) of database '%s'%s? [y/N] ",
                             estimate.versionCount(),
                             estimate.blockCount(),
                             estimate.storedBytes(),
                             TerminalText.escapeLines(
-                                    BranchNames.describeNames(job.getDatabase().getName()))));
+                                    BranchNames.describeNames(job.getDatabase().getName())),
+                            furtherEffect));
             checkState(answer != null && answer.strip().matches("(?i)y|yes"), "Not confirmed; nothing was removed");
             return mutation.apply(Optional.of(estimate));
         }

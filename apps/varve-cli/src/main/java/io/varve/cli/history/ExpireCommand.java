@@ -3,6 +3,7 @@ package io.varve.cli.history;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import io.varve.cli.command.ConfirmationOptions;
 import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
@@ -10,6 +11,7 @@ import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Job;
 import io.varve.client.RejectedException;
+import io.varve.client.ReleaseEstimate;
 import io.varve.client.UnavailableException;
 import io.varve.client.VarveException;
 import io.varve.client.VersionInfo;
@@ -17,8 +19,10 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.table.MarkedRows;
 import io.varve.table.TableException;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +34,11 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "expire",
         description =
-                "Removes old versions permanently and frees their blocks. The latest version, tagged versions and those that open transactions can read remain. It first rewrites the blocks that hold rows which upserts replaced, in a new version.")
+                "Removes old versions permanently and frees their blocks. The latest version, tagged versions and those that open transactions can read remain. If any version expires, it also rewrites the blocks that hold rows which upserts replaced, in a new version.")
 public final class ExpireCommand extends MutationCommand {
+    /** The latest version, and the number of its blocks with marked rows. */
+    private record MarkSurvey(long version, long blockCount) {}
+
     @Parameters(paramLabel = "DB", description = "The database.")
     private String databaseName = "";
 
@@ -86,42 +93,119 @@ public final class ExpireCommand extends MutationCommand {
                 "Exactly one of --before-version, --keep-versions and --older-than is required");
         confirmation.requireConfirmation();
         Database database = job.getDatabase();
-        ExpiryRule baseRule = createRule();
-        Long countedVersion =
-                isDryRun() || job.beginRun().isPresent() ? observedVersion : applyMarks(requireNonNull(plainDatabase));
-        ExpiryRule rule = countedVersion == null ? baseRule : baseRule.withObservedVersion(countedVersion);
-        return confirmation.runConfirmed(
-                job,
-                () -> database.estimateExpiry(rule),
-                confirmed -> new Fields()
-                        .add(
-                                "horizon",
-                                database.expireVersions(
-                                        confirmed.map(rule::limitTo).orElse(rule))));
+        boolean isReplay = !isDryRun() && job.beginRun().isPresent();
+        Optional<MarkSurvey> survey = isReplay ? Optional.empty() : surveyMarks();
+        ExpiryRule rule = Optional.ofNullable(observedVersion)
+                .or(() -> survey.map(MarkSurvey::version))
+                .map(createRule()::withObservedVersion)
+                .orElseGet(this::createRule);
+        if (survey.isPresent() && survey.get().blockCount() > 0) {
+            ReleaseEstimate estimate = database.estimateExpiry(rule);
+            boolean expiresRewrittenVersion = keepsOnlyLatestVersion()
+                    && estimate.horizon() == survey.get().version();
+            if (expiresRewrittenVersion || estimate.versionCount() > 0) {
+                return runWithRewrite(job, rule, estimate, survey.get(), expiresRewrittenVersion);
+            }
+        }
+        return addRewriteCount(
+                confirmation.runConfirmed(
+                        job,
+                        () -> database.estimateExpiry(rule),
+                        confirmed ->
+                                expireVersions(job, confirmed.map(rule::limitTo).orElse(rule))),
+                0);
     }
 
-    /**
-     * Removes marked rows from their blocks, and returns the version from which the expiry counts. A failure does not stop the expiry, which
-     * may be what frees the quota for that rewrite.
-     */
-    private @Nullable Long applyMarks(Database database) {
+    /** The rewrite precedes the expiry only if that is to remove the version which it replaces. */
+    private Fields runWithRewrite(
+            Job job, ExpiryRule rule, ReleaseEstimate estimate, MarkSurvey survey, boolean expiresRewrittenVersion)
+            throws IOException {
+        Fields result = confirmation.runConfirmed(
+                job,
+                () -> expiresRewrittenVersion ? addRewriteVersions(estimate, survey) : estimate,
+                ", and rewrite %d blocks with marked rows in a new version".formatted(survey.blockCount()),
+                confirmed -> {
+                    if (!expiresRewrittenVersion) {
+                        Fields expiry = expireVersions(job, rule.limitTo(estimate));
+                        removeMarkedRows();
+                        return expiry;
+                    }
+                    // This expires nothing, but is refused whenever the real expiry would be, as without the
+                    // permission.
+                    getPlainDatabase()
+                            .expireVersions(ExpiryRule.beforeVersion(0).withObservedVersion(survey.version()));
+                    getInvocation().recordEffect();
+                    long version = removeMarkedRows().orElse(survey.version());
+                    // A prompt has not shown the versions that others have committed since.
+                    boolean isAnnounced =
+                            confirmed.isEmpty() || hasSameRows(getPlainDatabase(), survey.version(), version);
+                    return expireVersions(
+                            job, isAnnounced ? rule.withObservedVersion(version) : rule.limitTo(estimate));
+                });
+        return addRewriteCount(result, survey.blockCount());
+    }
+
+    private Fields addRewriteCount(Fields result, long blockCount) {
+        return isDryRun() ? result.add("rewritten_block_count", blockCount) : result;
+    }
+
+    private static Fields expireVersions(Job job, ExpiryRule rule) {
+        return new Fields().add("horizon", job.getDatabase().expireVersions(rule));
+    }
+
+    private boolean keepsOnlyLatestVersion() {
+        return observedVersion == null && (Objects.equals(keptVersionCount, 1L) || Duration.ZERO.equals(minAge));
+    }
+
+    /** Extends an {@code estimate} that keeps only the surveyed version to the last version of the rewrite. */
+    private ReleaseEstimate addRewriteVersions(ReleaseEstimate estimate, MarkSurvey survey) {
+        long versionCount = LongMath.divide(survey.blockCount(), MarkedRows.MAX_REWRITTEN_BLOCKS, RoundingMode.CEILING);
+        int taggedCount =
+                getPlainDatabase().listTags().stream().anyMatch(tag -> tag.version() == survey.version()) ? 1 : 0;
+        return new ReleaseEstimate(
+                estimate.horizon() + versionCount,
+                estimate.versionCount() + versionCount - taggedCount,
+                estimate.taggedVersionCount() + taggedCount,
+                estimate.blockCount(),
+                estimate.storedBytes(),
+                estimate.observedVersion());
+    }
+
+    /** Returns nothing if the latest version cannot be read. The expiry then reports its own failure, or may remove the cause. */
+    private Optional<MarkSurvey> surveyMarks() {
         try {
-            OptionalLong version = MarkedRows.removeAllRows(database, "Remove marked rows before an expiry");
-            if (version.isPresent()
-                    && (observedVersion == null || hasSameRows(database, observedVersion, version.getAsLong()))) {
-                return version.getAsLong();
-            }
+            return Optional.of(getPlainDatabase()
+                    .readLatestVersion(
+                            snapshot -> new MarkSurvey(snapshot.getVersion(), MarkedRows.countMarkedBlocks(snapshot))));
         } catch (UnavailableException e) {
             throw e;
         } catch (VarveException | TableException e) {
             if (!(e instanceof RejectedException refusal && refusal.getCode() == FailureCode.DATABASE_NOT_FOUND)) {
-                getInvocation()
-                        .printMessage(
-                                "warning: rows that upserts replaced may remain in their blocks, and then block the erasure until the next expiry: "
-                                        + e.getMessage());
+                warnOfMarkedRows(e);
             }
+            return Optional.empty();
         }
-        return observedVersion;
+    }
+
+    /** Returns the version without marks. A failure does not stop the expiry, which may be what frees the quota for the rewrite. */
+    private OptionalLong removeMarkedRows() {
+        try {
+            return MarkedRows.removeAllRows(getPlainDatabase(), "Remove marked rows for an expiry");
+        } catch (VarveException | TableException e) {
+            warnOfMarkedRows(e);
+            return OptionalLong.empty();
+        }
+    }
+
+    private void warnOfMarkedRows(RuntimeException cause) {
+        getInvocation()
+                .printMessage(
+                        "warning: rows that upserts replaced may remain in their blocks, and then block the erasure until the next expiry: "
+                                + cause.getMessage());
+    }
+
+    private Database getPlainDatabase() {
+        return requireNonNull(plainDatabase);
     }
 
     /** Returns whether only compactions lie between the two versions, so that a caller who saw the first has seen the second. */
