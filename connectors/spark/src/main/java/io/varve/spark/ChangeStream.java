@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.client.ChangeFeed;
 import io.varve.client.Database;
+import io.varve.client.VarveException;
+import io.varve.client.VersionExpiredException;
 import io.varve.client.VersionInfo;
 import io.varve.table.ChangeSplit;
 import io.varve.table.ChangeSplitPlanner;
 import io.varve.table.TableException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -45,11 +48,17 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
     /** No version between the last batch and this one changed the table. */
     private long unchangedVersion = -1;
 
+    /** That of the last version that the feed returned. */
+    private Instant lastCommitTime = Instant.EPOCH;
+
     private long lastBatchNanos = System.nanoTime();
     private long nextPollNanos = System.nanoTime();
 
     /** The last version of a query with the trigger AvailableNow. */
     private long finalVersion = Long.MAX_VALUE;
+
+    /** The client stays with one cluster, so only the offset from the checkpoint can belong to another history. */
+    private boolean isCheckpointVerified;
 
     ChangeStream(SourceTable table, ScanReaderFactory readerFactory) {
         checkArgument(
@@ -64,7 +73,7 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
     @Override
     public Offset initialOffset() {
         Long fromVersion = table.options().fromVersion();
-        return fromVersion == null ? ChangeOffset.BEFORE_TABLE : new ChangeOffset(fromVersion, fromVersion);
+        return fromVersion == null ? ChangeOffset.BEFORE_TABLE : new ChangeOffset(fromVersion, fromVersion, null);
     }
 
     @Override
@@ -74,7 +83,11 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
 
     @Override
     public void prepareForTriggerAvailableNow() {
-        finalVersion = database.getSnapshot().getVersion();
+        try {
+            finalVersion = database.getSnapshot().getVersion();
+        } catch (VarveException e) {
+            throw Interrupts.convertException(e);
+        }
     }
 
     /** Spark has no limit of versions. This one only differs from that of the trigger Once, which reads everything. */
@@ -90,24 +103,32 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
 
     @Override
     public Offset latestOffset(Offset startOffset, ReadLimit limit) {
-        ChangeOffset start = (ChangeOffset) startOffset;
+        try {
+            return findNextOffset((ChangeOffset) startOffset, limit);
+        } catch (VarveException e) {
+            throw Interrupts.convertException(e);
+        }
+    }
+
+    private ChangeOffset findNextOffset(ChangeOffset start, ReadLimit limit) {
         LockSupport.parkNanos(nextPollNanos - System.nanoTime());
         long latestVersion = Math.min(finalVersion, database.getSnapshot().getVersion());
         if (start.equals(ChangeOffset.BEFORE_TABLE)) {
-            return new ChangeOffset(start.version, latestVersion);
+            return createOffset(
+                    start.version,
+                    latestVersion,
+                    database.getSnapshot(latestVersion).getCommitTime());
         }
-        if (latestVersion < start.version) {
-            throw new TableException(
-                    "The checkpoint is at version %d, but database '%s' ends at version %d, so it is not the one that the stream has read"
-                            .formatted(start.version, database.getName(), latestVersion));
-        }
+        verifyCheckpoint(start);
         unchangedVersion = Math.max(unchangedVersion, start.version);
         int maxCount = limit instanceof ReadMaxFiles files ? files.maxFiles() : Integer.MAX_VALUE;
         int changingCount = 0;
         ChangeFeed feed = database.watch(unchangedVersion);
         for (Iterator<VersionInfo> versions = feed.iterator();
                 feed.getLastVersion() < latestVersion && changingCount < maxCount; ) {
-            if (changesTable(versions.next())) {
+            VersionInfo version = versions.next();
+            lastCommitTime = version.commitTime();
+            if (changesTable(version)) {
                 changingCount++;
             } else if (changingCount == 0) {
                 unchangedVersion = feed.getLastVersion();
@@ -121,12 +142,65 @@ final class ChangeStream implements MicroBatchStream, SupportsTriggerAvailableNo
             return start;
         }
         lastBatchNanos = System.nanoTime();
-        return new ChangeOffset(unchangedVersion, feed.getLastVersion());
+        return createOffset(unchangedVersion, feed.getLastVersion(), lastCommitTime);
+    }
+
+    private ChangeOffset createOffset(long fromVersion, long version, Instant commitTime) {
+        return new ChangeOffset(fromVersion, version, new ChangeOffset.Origin(getClusterId(), commitTime));
+    }
+
+    /** A cluster that is restored from a backup gives the later version numbers to other commits. A moved database keeps its history. */
+    private void verifyCheckpoint(ChangeOffset offset) {
+        if (isCheckpointVerified) {
+            return;
+        }
+        long latestVersion = database.getSnapshot().getVersion();
+        if (latestVersion < offset.version) {
+            throw new TableException(
+                    "The checkpoint is at version %d, but database '%s' ends at version %d, so it is not the one that the stream has read"
+                            .formatted(offset.version, database.getName(), latestVersion));
+        }
+        if (offset.origin != null && !hasOrigin(offset.version, offset.origin)) {
+            throw new TableException(
+                    ("The checkpoint is at version %d, committed at %s in cluster %s, but database '%s' does not have that commit."
+                                    + " Its cluster was restored from an earlier backup, or it is another database. Start with a new checkpoint")
+                            .formatted(
+                                    offset.version,
+                                    offset.origin.commitTime(),
+                                    offset.origin.clusterId(),
+                                    database.getName()));
+        }
+        isCheckpointVerified = true;
+    }
+
+    private boolean hasOrigin(long version, ChangeOffset.Origin origin) {
+        try {
+            return database.getSnapshot(version).getCommitTime().equals(origin.commitTime());
+        } catch (VersionExpiredException e) {
+            // The stream needs only the later versions, and one cluster never reuses a number.
+            if (!getClusterId().equals(origin.clusterId())) {
+                throw e;
+            }
+            return true;
+        }
+    }
+
+    /** The client knows the id after its first answer. */
+    private String getClusterId() {
+        return lease.getClient().generateRequestId().clusterId();
     }
 
     @Override
     public InputPartition[] planInputPartitions(Offset startOffset, Offset endOffset) {
-        ChangeOffset end = (ChangeOffset) endOffset;
+        try {
+            return planBatch(startOffset, (ChangeOffset) endOffset);
+        } catch (VarveException e) {
+            throw Interrupts.convertException(e);
+        }
+    }
+
+    private InputPartition[] planBatch(Offset startOffset, ChangeOffset end) {
+        verifyCheckpoint(end);
         ChangeSplitPlanner planner = table.createChangePlanner(database);
         if (end.equals(startOffset) || end.fromVersion == end.version) {
             return new InputPartition[0];

@@ -1,10 +1,13 @@
 package io.varve.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import io.varve.client.Database;
 import io.varve.client.OffsetConflictException;
 import io.varve.client.Snapshot;
+import io.varve.client.VarveException;
 import io.varve.protocol.v1.OffsetChange;
 import io.varve.table.TableException;
 import io.varve.table.WriteOptions;
@@ -19,23 +22,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * One epoch of a stream. Its commit also advances an offset from the epoch's number to the next, so only one attempt of an epoch applies,
  * whichever drivers run it. The offset is named after the query's id, which Spark creates with a checkpoint and keeps there. A second
- * offset holds the digest of the last epoch's rows, which a repeated epoch must match.
+ * offset holds the digest of the last epoch's rows, and a third the hash of its table's name. A repeated epoch must match both.
  */
 final class EpochWrite implements StreamingWrite {
     private final VarveWrite write;
     private final String offsetName;
     private final String digestOffsetName;
+    private final String tableOffsetName;
     private @Nullable OpenWrite open;
 
     EpochWrite(VarveWrite write) {
         this.write = write;
         offsetName = "spark/" + write.info().queryId();
         digestOffsetName = "spark-rows/" + write.info().queryId();
+        tableOffsetName = "spark-table/" + write.info().queryId();
     }
 
     @Override
     public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
-        open = new OpenWrite(write);
+        try {
+            open = new OpenWrite(write, write.info().schema());
+        } catch (VarveException e) {
+            throw Interrupts.convertException(e);
+        }
         return open.createWriterFactory(/* hashesRows= */ true);
     }
 
@@ -50,18 +59,19 @@ final class EpochWrite implements StreamingWrite {
         try (OpenWrite committed = requireNonNull(open)) {
             Database database = committed.getDatabase();
             long digest = computeDigest(results);
-            OffsetChange digestChange = OffsetChange.newBuilder()
-                    .setName(digestOffsetName)
-                    .setExpectedValue(database.getSnapshot().getOffset(digestOffsetName))
-                    .setValue(digest)
-                    .setReset(true)
-                    .build();
-            WriteOptions options = new WriteOptions("", null, null, List.of(digestChange));
+            Snapshot snapshot = database.getSnapshot();
+            List<OffsetChange> evidence = List.of(
+                    resetOffset(snapshot, digestOffsetName, digest),
+                    resetOffset(snapshot, tableOffsetName, hashTableName()));
             try {
-                committed.commitResults(results, options.withOffset(offsetName, epochId, epochId + 1));
+                committed.commitResults(
+                        results,
+                        new WriteOptions("", null, null, evidence).withOffset(offsetName, epochId, epochId + 1));
             } catch (OffsetConflictException e) {
                 checkRepeatedEpoch(database, epochId, digest);
             }
+        } catch (VarveException e) {
+            throw Interrupts.convertException(e);
         }
     }
 
@@ -70,6 +80,20 @@ final class EpochWrite implements StreamingWrite {
         if (open != null) {
             open.close();
         }
+    }
+
+    private static OffsetChange resetOffset(Snapshot snapshot, String name, long value) {
+        return OffsetChange.newBuilder()
+                .setName(name)
+                .setExpectedValue(snapshot.getOffset(name))
+                .setValue(value)
+                .setReset(true)
+                .build();
+    }
+
+    /** Returns a positive number, which an offset can hold. */
+    private long hashTableName() {
+        return Hashing.sha256().hashString(write.options().table(), UTF_8).asLong() >>> 1 | 1;
     }
 
     /** Returns a positive number that depends on neither the order of the rows nor their partitions. */
@@ -97,6 +121,19 @@ final class EpochWrite implements StreamingWrite {
                     ("Epoch %1$d was not stored, because database '%2$s' has only %3$d epochs of this query. It was restored, or the"
                                     + " query had another sink. To continue without the missing epochs, run 'varve offset set %2$s %4$s %1$d'")
                             .formatted(epochId, database.getName(), epochCount, offsetName));
+        }
+        // Releases before 0.6.0 stored no hash.
+        long storedTableHash = snapshot.getOffset(tableOffsetName);
+        if (storedTableHash != 0 && storedTableHash != hashTableName()) {
+            throw new TableException(
+                    ("Epoch %1$d was not stored in table '%4$s', because database '%2$s' already has it in another table. Two queries"
+                                    + " use copies of one checkpoint, so give one of them a new checkpoint. To continue this one, run"
+                                    + " 'varve offset set %2$s %3$s %1$d'")
+                            .formatted(
+                                    epochId,
+                                    database.getName(),
+                                    offsetName,
+                                    write.options().table()));
         }
         // A query that is not deterministic has another digest in each attempt, so the user skips its epoch with a
         // zero.

@@ -26,7 +26,7 @@ final class JobWrite implements BatchWrite {
 
     @Override
     public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-        open = new OpenWrite(write);
+        open = new OpenWrite(write, WriteSchema.resolveColumns(write));
         return open.createWriterFactory(/* hashesRows= */ false);
     }
 

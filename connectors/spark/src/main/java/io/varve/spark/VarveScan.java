@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.spark.sql.connector.expressions.Expressions;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
@@ -27,16 +30,21 @@ import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
-/** One scan of a query, on the driver. Thread-safe. */
-final class VarveScan implements Batch, SupportsReportStatistics, SupportsRuntimeV2Filtering {
+/**
+ * One scan of a query, on the driver. Spark copies it into several nodes of a plan, as for a correlated subquery or each step of a
+ * recursion, so the runtime filter of one node must not change it. Thread-safe.
+ */
+final class VarveScan implements SupportsReportStatistics, SupportsRuntimeV2Filtering {
     private final SourceTable table;
     private final StructType schema;
     private final ScanReaderFactory readerFactory;
     private final ScanFilters filters;
     private final List<Predicate> predicates;
     private final long rowLimit;
-    private List<Predicate> joinPredicates = List.of();
-    private @Nullable List<ScanSplit> splits;
+    private final FilteredBatch batch;
+
+    /** Spark calls {@link #filter} and then {@link #toBatch} on one thread, for one node of its plan. */
+    private final Map<Thread, List<Predicate>> joinPredicatesByThread = new ConcurrentHashMap<>();
 
     private record Estimate(OptionalLong sizeInBytes, OptionalLong numRows) implements Statistics {}
 
@@ -47,6 +55,7 @@ final class VarveScan implements Batch, SupportsReportStatistics, SupportsRuntim
         this.predicates = predicates;
         this.rowLimit = rowLimit;
         readerFactory = table.createReaderFactory(schema);
+        batch = new FilteredBatch(predicates);
     }
 
     @Override
@@ -74,31 +83,16 @@ final class VarveScan implements Batch, SupportsReportStatistics, SupportsRuntim
         checkArgument(
                 table.options().readsChanges() || table.options().fromVersion() == null,
                 "A batch read with the option 'fromVersion' also needs the option 'changes'");
-        return this;
+        List<Predicate> joinPredicates = joinPredicatesByThread.remove(Thread.currentThread());
+        return joinPredicates == null
+                ? batch
+                : new FilteredBatch(Stream.concat(predicates.stream(), joinPredicates.stream())
+                        .toList());
     }
 
     @Override
     public MicroBatchStream toMicroBatchStream(String checkpointLocation) {
         return new ChangeStream(table, readerFactory);
-    }
-
-    @Override
-    public PartitionReaderFactory createReaderFactory() {
-        return readerFactory;
-    }
-
-    @Override
-    public InputPartition[] planInputPartitions() {
-        if (!table.options().readsChanges()) {
-            return getSplits().stream().map(ScanPartition::ofRows).toArray(InputPartition[]::new);
-        }
-        try (ClientLease lease = ClientLease.acquire(table.options().connection())) {
-            ChangeSplitPlanner planner = table.createChangePlanner(lease.getDatabase(table.options()));
-            Long fromVersion = table.options().fromVersion();
-            long version = table.snapshot().getVersion();
-            return ScanPartition.ofChanges(
-                    fromVersion == null ? planner.planTable(version) : planner.planChanges(fromVersion, version));
-        }
     }
 
     /** Counts the rows of the blocks that are not skipped, so that Spark broadcasts a small table in a join. */
@@ -107,9 +101,10 @@ final class VarveScan implements Batch, SupportsReportStatistics, SupportsRuntim
         if (table.options().readsChanges()) {
             return new Estimate(OptionalLong.empty(), OptionalLong.empty());
         }
-        long rowCount = getSplits().stream().mapToLong(ScanSplit::getRowCount).sum();
+        long rowCount =
+                batch.getSplits().stream().mapToLong(ScanSplit::getRowCount).sum();
         long storedBytes =
-                getSplits().stream().mapToLong(ScanSplit::getStoredSize).sum();
+                batch.getSplits().stream().mapToLong(ScanSplit::getStoredSize).sum();
         // Spark assumes 20 bytes for each string, however long.
         long columnBytes = storedBytes
                 * schema.size()
@@ -127,24 +122,14 @@ final class VarveScan implements Batch, SupportsReportStatistics, SupportsRuntim
 
     /** Gets the keys of the other side of a join, once Spark knows them. */
     @Override
-    public synchronized void filter(Predicate[] runtimePredicates) {
-        joinPredicates = List.of(runtimePredicates);
-        splits = null;
-    }
-
-    private synchronized List<ScanSplit> getSplits() {
-        if (splits == null) {
-            try (ClientLease lease = ClientLease.acquire(table.options().connection())) {
-                splits = planSplits(lease.getDatabase(table.options()));
-            }
-        }
-        return splits;
-    }
-
-    private List<ScanSplit> planSplits(Database database) {
-        List<Predicate> allPredicates = new ArrayList<>(predicates);
+    public void filter(Predicate[] runtimePredicates) {
         // A limit applies before the join.
-        allPredicates.addAll(rowLimit == Long.MAX_VALUE ? joinPredicates : List.of());
+        if (rowLimit == Long.MAX_VALUE) {
+            joinPredicatesByThread.put(Thread.currentThread(), List.of(runtimePredicates));
+        }
+    }
+
+    private List<ScanSplit> planSplits(Database database, List<Predicate> allPredicates) {
         ScanPlanner planner = new ScanPlanner(
                 TableSnapshot.open(
                         database.getSnapshot(table.snapshot().getVersion()),
@@ -165,5 +150,42 @@ final class VarveScan implements Batch, SupportsReportStatistics, SupportsRuntim
         return workerBytes >= Math.min(totalBytes, SplitSizes.MAX_BYTES)
                 ? largest
                 : Lists.newArrayList(planner.planSplits(workerBytes));
+    }
+
+    private final class FilteredBatch implements Batch {
+        private final List<Predicate> allPredicates;
+        private @Nullable List<ScanSplit> splits;
+
+        FilteredBatch(List<Predicate> allPredicates) {
+            this.allPredicates = allPredicates;
+        }
+
+        @Override
+        public PartitionReaderFactory createReaderFactory() {
+            return readerFactory;
+        }
+
+        @Override
+        public InputPartition[] planInputPartitions() {
+            if (!table.options().readsChanges()) {
+                return getSplits().stream().map(ScanPartition::ofRows).toArray(InputPartition[]::new);
+            }
+            try (ClientLease lease = ClientLease.acquire(table.options().connection())) {
+                ChangeSplitPlanner planner = table.createChangePlanner(lease.getDatabase(table.options()));
+                Long fromVersion = table.options().fromVersion();
+                long version = table.snapshot().getVersion();
+                return ScanPartition.ofChanges(
+                        fromVersion == null ? planner.planTable(version) : planner.planChanges(fromVersion, version));
+            }
+        }
+
+        synchronized List<ScanSplit> getSplits() {
+            if (splits == null) {
+                try (ClientLease lease = ClientLease.acquire(table.options().connection())) {
+                    splits = planSplits(lease.getDatabase(table.options()), allPredicates);
+                }
+            }
+            return splits;
+        }
     }
 }

@@ -1,7 +1,13 @@
 package io.varve.spark;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Suppliers;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
@@ -10,7 +16,6 @@ import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The table behind a DataFrame, a view or a write. All of its scans read one version, so that a self-join is consistent. Only a write
@@ -19,19 +24,20 @@ import org.jspecify.annotations.Nullable;
 final class VarveTable implements SupportsRead, SupportsWrite {
     private final Map<String, String> properties;
     private final StructType schema;
+    private final boolean isMissing;
 
-    /** Null until the first scan, if Spark was given the schema. */
-    private @Nullable SourceTable source;
+    private Supplier<SourceTable> source;
 
-    VarveTable(Map<String, String> properties, StructType schema, @Nullable SourceTable source) {
+    VarveTable(Map<String, String> properties, StructType schema, Supplier<SourceTable> source, boolean isMissing) {
         this.properties = properties;
         this.schema = schema;
         this.source = source;
+        this.isMissing = isMissing;
     }
 
     @Override
     public String name() {
-        SourceOptions options = SourceOptions.parse(properties, CaseInsensitiveStringMap.empty());
+        SourceOptions options = parseOptions();
         return "varve:" + options.database() + "." + options.table();
     }
 
@@ -43,29 +49,41 @@ final class VarveTable implements SupportsRead, SupportsWrite {
 
     @Override
     public Set<TableCapability> capabilities() {
-        return Set.of(
+        Set<TableCapability> capabilities = EnumSet.of(
                 TableCapability.BATCH_READ,
                 TableCapability.MICRO_BATCH_READ,
                 TableCapability.BATCH_WRITE,
                 TableCapability.STREAMING_WRITE,
                 TableCapability.TRUNCATE);
+        // Spark's casts would round and truncate values. They only give a new table the types of its CREATE TABLE.
+        if (!isMissing) {
+            capabilities.add(TableCapability.ACCEPT_ANY_SCHEMA);
+        }
+        return capabilities;
     }
 
     @Override
     public synchronized ScanBuilder newScanBuilder(CaseInsensitiveStringMap statementOptions) {
         SourceOptions options = SourceOptions.parse(properties, statementOptions);
-        if (source == null) {
-            source = SourceTable.open(SourceOptions.parse(properties, CaseInsensitiveStringMap.empty()));
-        }
-        return new VarveScanBuilder(source.options().equals(options) ? source : SourceTable.open(options), schema);
+        checkArgument(
+                !options.readsChanges()
+                        || Arrays.stream(schema.fieldNames()).anyMatch(ChangeColumn.CHANGE.getName()::equalsIgnoreCase),
+                "The option 'changes' needs the column '_change', which tells deleted rows from inserted ones."
+                        + " Add it to the given schema, or set the option in CREATE TABLE");
+        return new VarveScanBuilder(options.equals(parseOptions()) ? source.get() : SourceTable.open(options), schema);
     }
 
     @Override
     public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-        return new VarveWrite(SourceOptions.parse(properties, info.options()), info, false, this::forgetVersion);
+        return new VarveWrite(
+                SourceOptions.parse(properties, info.options()), schema, info, false, this::forgetVersion);
     }
 
     private synchronized void forgetVersion() {
-        source = null;
+        source = Suppliers.memoize(() -> SourceTable.open(parseOptions()));
+    }
+
+    private SourceOptions parseOptions() {
+        return SourceOptions.parse(properties, CaseInsensitiveStringMap.empty());
     }
 }

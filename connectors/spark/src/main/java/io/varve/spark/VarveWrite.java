@@ -8,9 +8,20 @@ import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
+import org.apache.spark.sql.types.StructType;
 
-/** The settings of a batch write, or of one epoch of a stream. {@code commitListener} runs after a batch write has committed. */
-record VarveWrite(SourceOptions options, LogicalWriteInfo info, boolean truncatesTable, Runnable commitListener)
+/**
+ * The settings of a batch write, or of one epoch of a stream.
+ *
+ * @param tableSchema the columns that Spark knows of the table
+ * @param commitListener runs after a batch write has committed
+ */
+record VarveWrite(
+        SourceOptions options,
+        StructType tableSchema,
+        LogicalWriteInfo info,
+        boolean truncatesTable,
+        Runnable commitListener)
         implements SupportsTruncate, Write {
     VarveWrite {
         checkArgument(
@@ -20,7 +31,7 @@ record VarveWrite(SourceOptions options, LogicalWriteInfo info, boolean truncate
 
     @Override
     public WriteBuilder truncate() {
-        return new VarveWrite(options, info, true, commitListener);
+        return new VarveWrite(options, tableSchema, info, true, commitListener);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.varve.spark;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.localcluster.Polling;
@@ -60,19 +59,19 @@ class BatchTest extends SparkTestBase {
     }
 
     @Test
-    void catalogTableReadsTheLatestVersion() {
+    void frameWithAGivenSchemaKeepsTheVersionOfItsLoad() {
         varve.appendRows("t", "SELECT 1 AS id");
-        spark.runQuery(varve.getOptions("t").entrySet().stream()
-                .map(option -> "%s '%s'".formatted(option.getKey(), option.getValue()))
-                .collect(joining(", ", "CREATE TABLE listed USING varve OPTIONS (", ")")));
-        spark.runQuery("INSERT INTO listed VALUES (2)");
-        assertThat(spark.runQuery("SELECT sum(id) FROM listed")).containsExactly(List.of("3"));
-        varve.appendRows("t", "SELECT 4 AS id");
-        assertThat(spark.runQuery("SELECT sum(id) FROM listed")).containsExactly(List.of("7"));
-        assertThat(spark.runQuery("SELECT sum(id) FROM listed WITH (version = 1)"))
-                .containsExactly(List.of("1"));
-        spark.runQuery("DROP TABLE listed");
-        assertSameResult(ALL_ROWS);
+        spark.loadTable("t", "id INT", varve.getOptions("t"));
+        varve.appendRows("t", "SELECT 2 AS id");
+        assertThat(spark.runQuery("SELECT sum(id) FROM t")).containsExactly(List.of("1"));
+    }
+
+    @Test
+    void changesNeedTheirColumn() {
+        varve.appendRows("t", "SELECT 1 AS id");
+        varve.upsertRows("t", "SELECT 1 AS id");
+        spark.loadTable("t", "id INT", varve.getOptions("t", "changes", "true", "fromVersion", "1"));
+        assertRefused(() -> spark.runQuery("SELECT * FROM t"), "needs the column '_change'");
     }
 
     /** Such content takes other functions of zstd, which is Spark's version of that library. */

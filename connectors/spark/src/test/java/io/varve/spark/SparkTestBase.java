@@ -48,8 +48,12 @@ abstract class SparkTestBase {
     }
 
     @BeforeEach
-    void createDatabase() {
-        varve = new TestDatabase(cluster, directory);
+    void openDatabase() {
+        varve = createDatabase();
+    }
+
+    TestDatabase createDatabase() {
+        return new TestDatabase(cluster, directory);
     }
 
     /** {@code sql} must be valid in both dialects, and name only the table {@code t}. */

@@ -1,6 +1,7 @@
 package io.varve.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.client.OffsetInfo;
@@ -10,12 +11,14 @@ import io.varve.table.Table;
 import io.varve.table.WriteOptions;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams from the table {@code t} to the table {@code copy} of the same database. */
 class StreamTest extends SparkTestBase {
@@ -151,6 +154,72 @@ class StreamTest extends SparkTestBase {
         forgetEpoch("commits/1");
         spark.runStream("SELECT /*+ REPARTITION(3, id) */ * FROM source", "append", getSinkOptions("checkpoint"));
         assertCopiedIds("1,2,3,4,5,6,7");
+    }
+
+    @Test
+    void copiedCheckpointIsRefusedForAnotherTable() throws IOException {
+        copyRows("checkpoint");
+        appendId(2);
+        copyRows("checkpoint");
+        // This is the state of a copy from before the last epoch.
+        forgetEpoch("commits/1");
+        forgetEpoch("offsets/1");
+        Map<String, String> options = getSinkOptions("checkpoint");
+        options.put("table", "other");
+        assertRefused(() -> spark.runStream(ALL_ROWS, "append", options), "already has it in another table");
+    }
+
+    /** A restored cluster also has other commits under the checkpoint's version numbers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checkpointOfAnotherHistoryIsRefused(boolean repeatsBatch) throws IOException {
+        copyRows("checkpoint");
+        if (repeatsBatch) {
+            forgetEpoch("commits/0");
+        }
+        try (TestDatabase other = createDatabase()) {
+            other.appendRows("t", "SELECT 101 AS id, 'old' AS state");
+            other.appendRows("t", "SELECT 102 AS id, 'old' AS state");
+            spark.loadStream("source", "varve", other.getOptions("t"));
+            assertRefused(
+                    () -> spark.runStream(ALL_ROWS, "append", getSinkOptions("checkpoint")),
+                    "does not have that commit");
+        }
+    }
+
+    @Test
+    void streamResumesAfterItsLastVersionHasExpired() {
+        copyRows("checkpoint");
+        appendId(2);
+        varve.database.expireVersions(2);
+        copyRows("checkpoint");
+        assertCopiedIds("1,2");
+    }
+
+    @Test
+    void checkpointWithoutAnOriginResumes() throws IOException {
+        copyRows("checkpoint");
+        Path offsets = directory.resolve("checkpoint/offsets/0");
+        String text = Files.readString(offsets);
+        assertThat(text).contains("clusterId");
+        forgetEpoch("offsets/0");
+        Files.writeString(offsets, text.replaceFirst(",\"clusterId\"[^}]*", ""));
+        appendId(2);
+        copyRows("checkpoint");
+        assertCopiedIds("1,2");
+    }
+
+    @Test
+    void stoppedStreamReportsNoFailure() {
+        loadSource();
+        for (int run = 0; run < 5; run++) {
+            spark.startStream("copy", ALL_ROWS, "append", getSinkOptions("checkpoint"));
+            drainStream();
+            // For the first 10 ms of each idle poll, the stream waits in Spark instead of the source.
+            spark.runQuery("SELECT count(*) FROM range(10)");
+            spark.runCommand("stop-stream", "copy", "");
+            assertThatNoException().isThrownBy(() -> spark.runCommand("await-stream", "copy", ""));
+        }
     }
 
     @Test

@@ -1,0 +1,19 @@
+# Spark reported a stopped stream as failed
+
+Found by an independent test of the connectors.
+
+## Symptom
+
+After `stop()`, `awaitTermination()` threw `STREAM_FAILED`.
+
+## Cause
+
+Spark stops a stream by an interrupt, and recognizes only the JDK's exceptions for it. The client throws its own.
+
+## Fix
+
+The source and the sink convert the client's exception if the thread is interrupted.
+
+## Test
+
+`StreamTest.stoppedStreamReportsNoFailure`.
