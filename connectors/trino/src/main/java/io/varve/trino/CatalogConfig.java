@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The properties of a catalog.
  *
  * @param credentials the trusted certificates, and the token of users who pass none
- * @param holdTokenFile the token that sets holds in place of each user's
+ * @param holdTokenFile the token that sets holds, where it may, in place of each user's
  */
 record CatalogConfig(
         String endpoints, Credentials credentials, @Nullable Path holdTokenFile) {
@@ -61,8 +61,11 @@ record CatalogConfig(
         }
     }
 
-    Credentials selectHoldCredentials(ConnectorSession session) {
-        return holdTokenFile == null ? selectCredentials(session) : credentials.withTokenFile(holdTokenFile);
+    /** Returns the credentials that may be able to set a hold, in the order in which to try them. */
+    List<Credentials> listHoldCredentials(ConnectorSession session) {
+        return holdTokenFile == null
+                ? List.of(selectCredentials(session))
+                : List.of(credentials.withTokenFile(holdTokenFile), selectCredentials(session));
     }
 
     private static Optional<Path> findPath(Map<String, String> properties, String name) {

@@ -35,12 +35,10 @@ final class ClientPool implements AutoCloseable {
 
     private static final class Entry {
         final VarveClient client;
-        final DatabaseNames databaseNames;
         int leaseCount;
 
         Entry(VarveClient client) {
             this.client = client;
-            databaseNames = new DatabaseNames(client);
         }
     }
 
@@ -55,10 +53,6 @@ final class ClientPool implements AutoCloseable {
 
         VarveClient getClient() {
             return entry.client;
-        }
-
-        DatabaseNames getDatabaseNames() {
-            return entry.databaseNames;
         }
 
         @Override

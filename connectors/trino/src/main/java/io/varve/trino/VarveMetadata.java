@@ -69,14 +69,14 @@ final class VarveMetadata implements ConnectorMetadata {
     @Override
     public List<String> listSchemaNames(ConnectorSession session) {
         listingLimit.recordListing(session);
-        return convertErrors(() -> List.copyOf(
-                transaction.getDatabaseNames(session).listDatabases().getNames()));
+        return convertErrors(
+                () -> List.copyOf(transaction.listDatabases(session).getNames()));
     }
 
     @Override
     public boolean schemaExists(ConnectorSession session, String schema) {
         return convertErrors(
-                () -> transaction.getDatabaseNames(session).findDatabase(schema).isPresent());
+                () -> transaction.listDatabases(session).findValue(schema).isPresent());
     }
 
     @Override
@@ -115,8 +115,8 @@ final class VarveMetadata implements ConnectorMetadata {
                         clause, session.getTimeZoneKey().getZoneId()))
                 .orElse(new VersionSelector.Latest());
         return convertErrors(() -> transaction
-                        .getDatabaseNames(session)
-                        .findDatabase(name.getSchemaName())
+                        .listDatabases(session)
+                        .findValue(name.getSchemaName())
                         .flatMap(database -> transaction.findSnapshot(session, database, selector))
                         .flatMap(snapshot -> transaction
                                 .listTables(session, snapshot)
@@ -268,12 +268,11 @@ final class VarveMetadata implements ConnectorMetadata {
     }
 
     private List<String> selectDatabases(ConnectorSession session, Optional<String> schema) {
-        DatabaseNames names = transaction.getDatabaseNames(session);
+        LowerCaseIndex<String> databases = transaction.listDatabases(session);
         if (schema.isPresent()) {
             listingLimit.recordOpening(session, Set.of(schema.get()));
-            return names.findDatabase(schema.get()).stream().toList();
+            return databases.findValue(schema.get()).stream().toList();
         }
-        LowerCaseIndex<String> databases = names.listDatabases();
         listingLimit.recordListing(session);
         listingLimit.recordOpening(session, databases.getNames());
         return databases.getNames().stream()

@@ -3,9 +3,11 @@ package io.varve.trino;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
+import io.varve.client.DatabaseInfo;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
@@ -36,9 +38,12 @@ final class VarveTransaction implements AutoCloseable {
     private final Executor executor;
     private final CountDownLatch end = new CountDownLatch(1);
     private final Map<Optional<String>, ClientPool.Lease> leasesByToken = new ConcurrentHashMap<>();
+    private final Map<Query, LowerCaseIndex<String>> databases = new ConcurrentHashMap<>();
     private final Map<Selection, Snapshot> snapshots = new ConcurrentHashMap<>();
     private final Map<Selection, LowerCaseIndex<TableInfo>> tables = new ConcurrentHashMap<>();
     private final Set<Selection> heldVersions = ConcurrentHashMap.newKeySet();
+
+    private record Query(VarveClient client, String id) {}
 
     private record Selection(VarveClient client, String database, VersionSelector selector) {}
 
@@ -49,8 +54,13 @@ final class VarveTransaction implements AutoCloseable {
         this.executor = executor;
     }
 
-    DatabaseNames getDatabaseNames(ConnectorSession session) {
-        return getLease(session).getDatabaseNames();
+    /** Only a listing shows the case of a name, and whether it is ambiguous. One from before the query could miss a new database. */
+    LowerCaseIndex<String> listDatabases(ConnectorSession session) {
+        VarveClient client = getLease(session).getClient();
+        return loadOnce(
+                databases,
+                new Query(client, session.getQueryId()),
+                () -> new LowerCaseIndex<>(Lists.transform(client.listDatabases(), DatabaseInfo::name), name -> name));
     }
 
     /** Returns empty if {@code database} has been dropped since it was listed. */
@@ -91,7 +101,9 @@ final class VarveTransaction implements AutoCloseable {
     void holdVersion(ConnectorSession session, VarveTableHandle table) {
         if (heldVersions.add(selectVersion(session, table.database(), table.version()))) {
             executor.execute(new VersionHold(
-                    clients.acquireClient(config.selectHoldCredentials(session)),
+                    config.listHoldCredentials(session).stream()
+                            .map(clients::acquireClient)
+                            .toList(),
                     table.database(),
                     table.version(),
                     "trino-%s-%d".formatted(id, table.version()),
@@ -119,7 +131,7 @@ final class VarveTransaction implements AutoCloseable {
     }
 
     /** Unlike {@code computeIfAbsent}, it holds no lock during a request. Concurrent callers get the same value. */
-    private static <T> T loadOnce(Map<Selection, T> values, Selection key, Supplier<T> loader) {
+    private static <K, T> T loadOnce(Map<K, T> values, K key, Supplier<T> loader) {
         if (!values.containsKey(key)) {
             values.putIfAbsent(key, loader.get());
         }

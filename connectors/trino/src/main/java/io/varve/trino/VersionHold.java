@@ -1,11 +1,13 @@
 package io.varve.trino;
 
+import io.varve.client.Database;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
@@ -13,7 +15,8 @@ import java.util.concurrent.TimeUnit;
  * Keeps a version from expiring until a transaction ends. A hold costs two mutations, so a short query sets none. It is best
  * effort: without it, a scan whose version expires fails, and never returns other rows.
  */
-record VersionHold(ClientPool.Lease lease, String database, long version, String name, CountDownLatch transactionEnd)
+record VersionHold(
+        List<ClientPool.Lease> leases, String database, long version, String name, CountDownLatch transactionEnd)
         implements Runnable {
     private static final Logger LOGGER = System.getLogger(VersionHold.class.getName());
     private static final int START_DELAY_SECONDS = 1;
@@ -24,24 +27,38 @@ record VersionHold(ClientPool.Lease lease, String database, long version, String
 
     @Override
     public void run() {
-        try (lease) {
+        try {
             if (!transactionEnd.await(START_DELAY_SECONDS, TimeUnit.SECONDS)) {
-                do {
-                    setHold();
-                } while (!transactionEnd.await(RENEWAL_INTERVAL_SECONDS, TimeUnit.SECONDS));
-                lease.getClient().getDatabase(database).deleteHold(name);
+                for (ClientPool.Lease lease : leases) {
+                    if (tryHoldUntilEnd(lease.getClient().getDatabase(database))) {
+                        break;
+                    }
+                }
             }
-        } catch (VarveException e) {
-            // A token may only read, or a tag may retain a version that is below the expiry horizon.
-            LOGGER.log(Level.DEBUG, "Cannot change the hold '" + name + "' of database '" + database + "'", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        } finally {
+            leases.forEach(ClientPool.Lease::close);
         }
     }
 
-    private void setHold() {
+    /** Returns false if the hold was refused while the transaction still runs. */
+    private boolean tryHoldUntilEnd(Database handle) throws InterruptedException {
         try {
-            lease.getClient().getDatabase(database).setHold(name, version, MAX_AGE);
+            do {
+                setHold(handle);
+            } while (!transactionEnd.await(RENEWAL_INTERVAL_SECONDS, TimeUnit.SECONDS));
+            handle.deleteHold(name);
+        } catch (VarveException e) {
+            // A token may only read, or a tag may retain a version that is below the expiry horizon.
+            LOGGER.log(Level.DEBUG, "Cannot change the hold '" + name + "' of database '" + database + "'", e);
+        }
+        return transactionEnd.getCount() == 0;
+    }
+
+    private void setHold(Database handle) {
+        try {
+            handle.setHold(name, version, MAX_AGE);
         } catch (UnavailableException | UncertainOutcomeException e) {
             LOGGER.log(Level.WARNING, "Cannot set the hold '" + name + "' of database '" + database + "' now", e);
         }

@@ -94,8 +94,8 @@ class CatalogTest extends TrinoTestBase {
 
         String upperCaseName = database.getName().toUpperCase(Locale.ROOT);
         createDatabase(upperCaseName);
-        assertThat(queryColumn(connection, "SHOW SCHEMAS")).containsOnlyOnce(database.getName());
         assertThatThrownBy(() -> queryTrino("SELECT * FROM users")).hasMessageContainingAll("ambiguous", upperCaseName);
+        assertThat(queryColumn(connection, "SHOW SCHEMAS")).containsOnlyOnce(database.getName());
 
         client.dropDatabase(upperCaseName);
         assertThat(queryColumn(connection, "SELECT * FROM users")).containsExactly(1);

@@ -79,11 +79,14 @@ abstract class TrinoTestBase {
                 .build();
         String catalog = "connector.name=varve\nvarve.endpoints=%s\nvarve.ca-file=%s\n"
                 .formatted(cluster.getConnectionString(), secrets.getCaFile());
+        Path narrowTokenFile =
+                Files.writeString(directory.resolve("narrow-token"), createToken(Permission.WRITE, "other"));
         trino = new TrinoServer(
                 directory,
                 Map.of(
                         "varve", catalog,
                         "with_token", catalog + "varve.token-file=" + secrets.getAdminTokenFile(),
+                        "with_narrow_holds", catalog + "varve.hold-token-file=" + narrowTokenFile,
                         "with_holds", catalog + "varve.hold-token-file=" + secrets.getAdminTokenFile()),
                 List.of("-XX:ActiveProcessorCount=4"));
         trino.waitUntilStarted();

@@ -138,9 +138,9 @@ class VersionsTest extends TrinoTestBase {
         assertThat(queryColumn(connection, "SELECT id FROM b")).containsExactlyInAnyOrder(1, 2);
     }
 
-    /** The catalog {@code with_holds} sets the hold for a token that may only read. */
+    /** The catalog {@code with_holds} sets the hold for a token that may only read. The token of {@code with_narrow_holds} lacks the database. */
     @ParameterizedTest
-    @CsvSource({"varve, WRITE", "with_holds, READ"})
+    @CsvSource({"varve, WRITE", "with_holds, READ", "with_narrow_holds, WRITE"})
     void longTransactionHoldsItsVersionUntilItEnds(String catalog, Permission permission)
             throws IOException, SQLException {
         importRows(database, "t", "SELECT 1 AS id");
