@@ -1,5 +1,7 @@
 package io.varve.examples.kafka;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
 import io.varve.client.OffsetConflictException;
@@ -20,12 +22,15 @@ import io.varve.table.WriteOptions;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -64,6 +69,9 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
             new Column("timestamp_ms", ColumnType.BIGINT),
             new Column("headers", ColumnType.ofList(HEADER_TYPE)));
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
+
+    /** A commit changes at most 1,000 offsets, and a partition has two. */
+    private static final int MAX_PARTITIONS_PER_COMMIT = 500;
 
     // A position has three parts. Their offsets are TOPIC/PARTITION, leader-epoch:TOPIC/PARTITION and topic-id:TOPIC.
     private static final String EPOCH_PREFIX = "leader-epoch:";
@@ -169,10 +177,31 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
                 .isPresent();
     }
 
-    /** Aborted records and transaction markers advance a position without any record. */
     private void commitRecords(ConsumerRecords<byte[], byte[]> records) {
+        // Aborted records and transaction markers advance a position without any record.
+        Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>(records.nextOffsets());
+        // An interceptor can return records without their next offsets.
+        for (TopicPartition partition : records.partitions()) {
+            for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+                positions.merge(
+                        partition,
+                        new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""),
+                        BinaryOperator.maxBy(Comparator.comparingLong(OffsetAndMetadata::offset)));
+            }
+        }
+        for (List<TopicPartition> partitions : Iterables.partition(positions.keySet(), MAX_PARTITIONS_PER_COMMIT)) {
+            commitPartitions(
+                    partitions.stream()
+                            .flatMap(partition -> records.records(partition).stream())
+                            .toList(),
+                    Maps.filterKeys(positions, Set.copyOf(partitions)::contains));
+        }
+    }
+
+    private void commitPartitions(
+            List<ConsumerRecord<byte[], byte[]>> records, Map<TopicPartition, OffsetAndMetadata> positions) {
         Map<String, Long> nextOffsets = new HashMap<>();
-        records.nextOffsets().forEach((partition, next) -> {
+        positions.forEach((partition, next) -> {
             nextOffsets.put(getOffsetName(partition), next.offset());
             // An absent offset is 0, so the stored value is one more than the epoch.
             next.leaderEpoch().ifPresent(epoch -> nextOffsets.put(EPOCH_PREFIX + getOffsetName(partition), epoch + 1L));
@@ -188,7 +217,7 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
         storedOffsets.putAll(nextOffsets);
     }
 
-    private void appendRecords(ConsumerRecords<byte[], byte[]> records, Map<String, Long> nextOffsets) {
+    private void appendRecords(List<ConsumerRecord<byte[], byte[]>> records, Map<String, Long> nextOffsets) {
         WriteOptions options = WriteOptions.DEFAULT;
         for (Map.Entry<String, Long> next : nextOffsets.entrySet()) {
             options = options.withOffset(next.getKey(), getStoredOffset(next.getKey()), next.getValue());
@@ -232,16 +261,25 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
         }
     }
 
+    /** Makes one commit. The topic id comes last, and until then TOPIC/start says to which topic the stored beginnings belong. */
     private void storeTopicId() {
-        CommitBuilder commit = database.newCommit()
-                .expectNoRestoreAfter(readVersion)
-                .advanceOffset(TOPIC_ID_PREFIX + topic, 0, topicIdHash);
+        String startName = TOPIC_ID_PREFIX + topic + "/start";
         try {
-            if (storedOffsets.keySet().stream().allMatch(name -> name.startsWith(TOPIC_ID_PREFIX))) {
-                addStartOffsets(commit);
+            Map<String, Long> beginnings = Map.of();
+            if (getStoredOffset(startName) == topicIdHash
+                    || storedOffsets.keySet().stream().allMatch(name -> name.startsWith(TOPIC_ID_PREFIX))) {
+                beginnings = fetchMissingBeginnings();
             } else {
                 checkOffsetOrigin();
             }
+            boolean isLast = beginnings.size() <= MAX_PARTITIONS_PER_COMMIT;
+            CommitBuilder commit = database.newCommit()
+                    .expectNoRestoreAfter(readVersion)
+                    .resetOffset(TOPIC_ID_PREFIX + topic, 0, isLast ? topicIdHash : 0)
+                    .resetOffset(startName, getStoredOffset(startName), isLast ? 0 : topicIdHash);
+            beginnings.entrySet().stream()
+                    .limit(MAX_PARTITIONS_PER_COMMIT)
+                    .forEach(beginning -> commit.advanceOffset(beginning.getKey(), 0, beginning.getValue()));
             commit.commit();
         } catch (OffsetConflictException
                 | VersionConflictException
@@ -272,16 +310,18 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
         return commitCount <= readVersion - identifiedVersion;
     }
 
-    /** Records where each partition began at the first start, so that no later deletion goes unnoticed. */
-    private void addStartOffsets(CommitBuilder commit) {
+    /** The first start stores where each partition began, so that no later deletion goes unnoticed. */
+    private Map<String, Long> fetchMissingBeginnings() {
+        Map<String, Long> beginnings = new HashMap<>();
         List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                 .map(info -> new TopicPartition(topic, info.partition()))
                 .toList();
         consumer.beginningOffsets(partitions).forEach((partition, offset) -> {
             if (offset > 0 && !storedOffsets.containsKey(getOffsetName(partition))) {
-                commit.advanceOffset(getOffsetName(partition), 0, offset);
+                beginnings.put(getOffsetName(partition), offset);
             }
         });
+        return beginnings;
     }
 
     private Map<String, Long> readStoredOffsets() {
@@ -342,7 +382,8 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
         return partition.topic() + "/" + partition.partition();
     }
 
-    private static VectorSchemaRoot convertRecords(ConsumerRecords<byte[], byte[]> records, BufferAllocator allocator) {
+    private static VectorSchemaRoot convertRecords(
+            List<ConsumerRecord<byte[], byte[]>> records, BufferAllocator allocator) {
         VectorSchemaRoot rows = VectorSchemaRoot.create(SCHEMA.toArrowSchema(), allocator);
         int row = 0;
         for (ConsumerRecord<byte[], byte[]> record : records) {

@@ -3,6 +3,7 @@ package io.varve.examples.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.varve.client.Database;
 import io.varve.client.VarveClient;
 import io.varve.localcluster.ClusterConfig;
@@ -18,11 +19,15 @@ import io.varve.table.Table;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import io.varve.table.WriteOptions;
+import java.net.URL;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -229,6 +234,77 @@ class KafkaPositionTest {
         }
     }
 
+    @Test
+    void advancesOffsetsBehindAnInterceptorThatOmitsThem() {
+        writeTransaction(10, true);
+        try (JavaProcess consumer = startConsumer("interceptor.classes=" + RecordsOnlyInterceptor.class.getName())) {
+            Polling.waitUntil("the table", TIMEOUT, () -> {
+                consumer.checkAlive();
+                return TableSnapshot.find(database.getSnapshot(), topic).isPresent();
+            });
+        }
+        try (JavaProcess consumer = startConsumer()) {
+            waitForOffset(consumer, 11);
+        }
+        assertThat(countRows()).isEqualTo(10);
+    }
+
+    @Test
+    void copiesMorePartitionsThanOneCommitCanAdvance() throws Exception {
+        int partitionCount = 1001;
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount)))
+                .all()
+                .get();
+        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(topic, index))
+                .toList();
+        try (Producer<String, String> producer = new KafkaProducer<>(
+                Map.of(
+                        "bootstrap.servers",
+                        broker.address(),
+                        "max.in.flight.requests.per.connection",
+                        1,
+                        "enable.idempotence",
+                        false),
+                new StringSerializer(),
+                new StringSerializer())) {
+            for (int round = 0; round < 2; round++) {
+                for (Future<?> result : partitions.stream()
+                        .map(target -> producer.send(new ProducerRecord<>(topic, target.partition(), "key", "value")))
+                        .toList()) {
+                    result.get();
+                }
+            }
+        }
+        admin.deleteRecords(Maps.toMap(partitions, unused -> RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
+
+        try (JavaProcess consumer = startConsumer("max.poll.records=5000")) {
+            Polling.waitUntil("the end of each partition", TIMEOUT, () -> {
+                consumer.checkAlive();
+                return database.getSnapshot().listOffsets(topic + "/").stream()
+                                .filter(offset -> offset.value() == 2)
+                                .count()
+                        == partitionCount;
+            });
+        }
+        assertThat(countRows()).isEqualTo(partitionCount);
+    }
+
+    @Test
+    void documentedClassPathHasTheCompressionLibraries() throws Exception {
+        String manual = Files.readString(Path.of("../../docs/streaming.md"));
+        for (String name :
+                List.of(KafkaProducer.class.getName(), "net.jpountz.lz4.LZ4Factory", "org.xerial.snappy.Snappy")) {
+            URL jar = Class.forName(name, false, getClass().getClassLoader())
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation();
+            assertThat(manual).contains(":" + Path.of(jar.toURI()).getFileName());
+        }
+    }
+
     private static void resetOffset(String name) {
         database.newCommit()
                 .resetOffset(name, database.getSnapshot().getOffset(name), 0)
@@ -257,12 +333,13 @@ class KafkaPositionTest {
         }
     }
 
-    private JavaProcess startConsumer() {
+    private JavaProcess startConsumer(String... properties) {
         String name = "consumer-" + consumerCount++;
         return new JavaCommand(KafkaToTable.class.getName(), directory.resolve(name + ".log"))
                 .credentials(cluster.getCredentials())
                 .addJvmOptions(List.of("--add-opens=java.base/java.nio=ALL-UNNAMED", "-Xmx256m", "-XX:+UseSerialGC"))
                 .addArguments(List.of(cluster.getEndpoints(), "acme", broker.address(), topic, "group.id=" + name))
+                .addArguments(List.of(properties))
                 .start();
     }
 
