@@ -105,6 +105,26 @@ class StoreIdentityTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"fsck", "db list"})
+    void commandWithConnectionStringRefusesStoreOfOtherCluster(String command) {
+        String clusterId = readClusterId(directory);
+        List<String> words = Splitter.on(' ').splitToList(command + " --store " + directory.toUri() + " --endpoints");
+
+        CommandResult.runCommand(words, "varve://0123456789abcdef@127.0.0.1:1").assertExitCode(1);
+        CommandResult.runCommand(words, "varve://" + clusterId + "@127.0.0.1:1").assertExitCode(0);
+    }
+
+    @Test
+    void renamedDirectoryIsAdoptedWithoutOptions() throws IOException {
+        String clusterId = readClusterId(directory.resolve("original"));
+        Path renamed = Files.move(directory.resolve("original"), directory.resolve("renamed"));
+
+        runStoreCommand("adopt", renamed).assertExitCode(0);
+
+        assertThat(readClusterId(renamed)).isEqualTo(clusterId);
+    }
+
     @Test
     void clientRefusesForkAtPathOfOriginal() throws IOException {
         Path copy = createOtherStore(/* isCopy= */ true);

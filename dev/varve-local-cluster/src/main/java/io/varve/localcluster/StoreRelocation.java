@@ -42,13 +42,14 @@ final class StoreRelocation {
             if (Startup.awaitResult(ClusterIdentity.read(store, environment)).isPresent()) {
                 Startup.awaitResult(
                         isCopy
-                                ? StoreAdoption.forkStore(store, uri.toString(), environment)
+                                ? StoreAdoption.forkStore(store, uri.toString(), environment, () -> {})
                                 : StoreAdoption.adoptStore(
                                         store,
                                         uri.toString(),
                                         new StoreAdoption.Options(
                                                 /* allowsRollback= */ false, /* ignoresUnreachable= */ true),
-                                        environment));
+                                        environment,
+                                        () -> {}));
             }
         }
     }

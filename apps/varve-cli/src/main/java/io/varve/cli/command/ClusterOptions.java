@@ -97,18 +97,20 @@ public final class ClusterOptions {
         }
     }
 
-    /** Fails if {@code --cluster-id} names another cluster than the one in the store that {@code opener} returns. */
+    /** Fails if {@code --cluster-id} or the connection string names another cluster than the one in the store that {@code opener} returns. */
     public void checkClusterId(Supplier<ObjectStore> opener) {
-        if (!clusterId.isEmpty()) {
+        String expectedId = getConnectionString().clusterId();
+        if (!expectedId.isEmpty()) {
             try (ObjectStore store = opener.get();
                     StoreReader reader = StoreReader.open(store, timeout)) {
                 Response status = reader.handle(Requests.newProbe(List.of()).toBuilder()
-                                .setReceiver(NodeIdentity.newBuilder().setClusterId(clusterId))
+                                .setReceiver(NodeIdentity.newBuilder().setClusterId(expectedId))
                                 .build())
                         .join();
                 Preconditions.checkState(
                         !status.hasFailure(),
-                        "Cannot confirm that the store is that of --cluster-id. %s",
+                        "Cannot confirm that the store is that of cluster %s, which --endpoints, --cluster-id or their variables name. %s",
+                        expectedId,
                         status.getFailure().getMessage());
             }
         }

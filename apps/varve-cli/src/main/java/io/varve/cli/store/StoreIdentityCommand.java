@@ -45,7 +45,7 @@ abstract class StoreIdentityCommand extends Subcommand {
                         uri -> getInvocation()
                                 .printMessage(
                                         "The cluster has used '" + uri
-                                                + "', which did not answer. If it is a log store that still exists, run this command again when it answers."));
+                                                + "', which did not answer or no longer holds it. If it is a log store that still exists, run this command again when it answers."));
         printResult(new Fields()
                 .add("cluster_id", HexFormat.of().toHexDigits(report.clusterId()))
                 .add("retired_stores", report.retiredUris())
@@ -65,13 +65,17 @@ abstract class StoreIdentityCommand extends Subcommand {
         @Option(
                 names = "--ignore-unreachable",
                 description =
-                        "Continues although the old store does not answer. You must then keep nodes from running on it.")
+                        "Continues although the old store does not answer, or is empty. You must then keep nodes from running on it.")
         private boolean ignoresUnreachable;
 
         @Override
         CompletableFuture<StoreAdoption.Report> changeIdentity(ObjectStore store, String uri, Environment environment) {
             return StoreAdoption.adoptStore(
-                    store, uri, new StoreAdoption.Options(allowsRollback, ignoresUnreachable), environment);
+                    store,
+                    uri,
+                    new StoreAdoption.Options(allowsRollback, ignoresUnreachable),
+                    environment,
+                    getInvocation()::recordEffect);
         }
     }
 
@@ -82,7 +86,7 @@ abstract class StoreIdentityCommand extends Subcommand {
     static final class ForkCommand extends StoreIdentityCommand {
         @Override
         CompletableFuture<StoreAdoption.Report> changeIdentity(ObjectStore store, String uri, Environment environment) {
-            return StoreAdoption.forkStore(store, uri, environment);
+            return StoreAdoption.forkStore(store, uri, environment, getInvocation()::recordEffect);
         }
     }
 }

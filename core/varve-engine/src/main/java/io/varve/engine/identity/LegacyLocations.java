@@ -92,6 +92,28 @@ record LegacyLocations(Map<String, String> urisByKey) {
                 .stream().anyMatch(candidate -> urisByKey.containsKey(computeKey(candidate, fingerprint)));
     }
 
+    /**
+     * Returns whether the store that had {@code fingerprint} may be a copy on which release 0.4.0 ran. Such a copy has its own record and
+     * that of its original. So has a store that was moved or rewritten under that release, and only the operator knows which it is.
+     *
+     * @param uri of {@code store}, or empty for an embedded node
+     */
+    CompletableFuture<Boolean> mayBeCopy(StoreClient store, String uri, String fingerprint) {
+        if (hasOtherFingerprint(fingerprint)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        // A disk image has the fingerprint of its original.
+        List<String> otherUris = listUris().stream()
+                .filter(other -> !uri.isEmpty() && !StoreLocation.containsLocation(List.of(uri), other))
+                .toList();
+        return LocationProbe.probeLocations(store, otherUris).thenApply(LocationProbe::containsCopy);
+    }
+
+    boolean hasOtherFingerprint(String fingerprint) {
+        return urisByKey.entrySet().stream()
+                .anyMatch(entry -> !entry.getKey().equals(computeKey(entry.getValue(), fingerprint)));
+    }
+
     private static String computeKey(String uri, String fingerprint) {
         return KEY_PREFIX
                 + HexFormat.of()

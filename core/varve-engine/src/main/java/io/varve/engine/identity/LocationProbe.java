@@ -1,5 +1,6 @@
 package io.varve.engine.identity;
 
+import io.varve.engine.log.ShardLayout;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
@@ -26,6 +27,8 @@ final class LocationProbe {
         THIS_STORE,
         /** Another store with the same origin: the original of this one, or a copy. */
         COPY,
+        /** Such a store without its object {@code cluster}. No node starts there, but it may have later commits or a paused node. */
+        PARTIAL_COPY,
         /** An empty store, or that of an unrelated cluster. */
         UNRELATED,
         /** No answer, or a partitioned store that shares some servers with this one, and so cannot be retired. */
@@ -84,6 +87,10 @@ final class LocationProbe {
         return !selectUris(results, Target.THIS_STORE).isEmpty();
     }
 
+    static boolean containsCopy(List<Result> results) {
+        return !selectUris(results, Target.COPY).isEmpty();
+    }
+
     private static CompletableFuture<Result> probeLocation(StoreClient store, String uri, List<String> keys) {
         CompletableFuture<Target> target = CompletableFuture.completedFuture(uri)
                 .thenApply(store::newZoneChild)
@@ -92,18 +99,23 @@ final class LocationProbe {
                         .thenCompose(areFound -> areFound.contains(true)
                                 ? CompletableFuture.completedFuture(
                                         areFound.contains(false) ? Target.UNREACHABLE : Target.THIS_STORE)
-                                : hasSameOrigin(other).thenApply(isCopy -> isCopy ? Target.COPY : Target.UNRELATED)))
+                                : classifyOtherStore(other)))
                 .exceptionally(error -> Target.UNREACHABLE);
         store.getEventLoop().schedule(TIMEOUT_NANOS, () -> target.complete(Target.UNREACHABLE));
         return target.thenApply(found -> new Result(uri, found));
     }
 
-    private static CompletableFuture<Boolean> hasSameOrigin(StoreClient other) {
+    private static CompletableFuture<Target> classifyOtherStore(StoreClient other) {
+        return hasSameOrigin(other, ClusterIdentity.KEY)
+                .thenCompose(isCopy -> isCopy
+                        ? CompletableFuture.completedFuture(Target.COPY)
+                        : hasSameOrigin(other, ShardLayout.getRootKey(0))
+                                .thenApply(hasRoot -> hasRoot ? Target.PARTIAL_COPY : Target.UNRELATED));
+    }
+
+    private static CompletableFuture<Boolean> hasSameOrigin(StoreClient other, String key) {
         return other.readObject(
-                        ClusterIdentity.KEY,
-                        ByteRange.all(),
-                        Priority.FOREGROUND,
-                        object -> ObjectFormat.detectFormat(ClusterIdentity.KEY, object))
+                        key, ByteRange.all(), Priority.FOREGROUND, object -> ObjectFormat.detectFormat(key, object))
                 .thenApply(Optional.of(other.getFormat())::equals);
     }
 

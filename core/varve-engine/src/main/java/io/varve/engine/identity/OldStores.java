@@ -3,9 +3,9 @@ package io.varve.engine.identity;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.varve.engine.format.ClusterFooter;
 import io.varve.engine.format.StoreIdentity;
 import io.varve.engine.format.StoreIdentity.LegacyOwnership;
+import io.varve.engine.identity.LocationProbe.Target;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.ShardRetirement;
 import io.varve.engine.store.StoreClient;
@@ -16,11 +16,13 @@ import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StoreProbe;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R42: retires the stores that an adopted one replaces, so that one cluster id never has two stores that accept commits.
@@ -28,105 +30,134 @@ import java.util.stream.IntStream;
  * <p>An old store passes through these states, and another run continues from each:
  *
  * <ol>
- *   <li>Active. If its nodes run, or its log is ahead of the copy, the adoption fails and has changed nothing.
+ *   <li>Active. If the nodes of any old store run, or the copy lacks one of its objects, the adoption fails and has changed nothing.
  *   <li>Closed: its {@code cluster} object names the successor, so no node starts there.
  *   <li>Retired: each shard's log is sealed and its root is marked, so a paused node commits nothing either.
  * </ol>
  *
- * <p>Only a retired store cannot change, so the copy is compared with it once more, completely. For example, a paused node
+ * <p>Only a retired store cannot change, so the copy is compared with it once more. For example, a paused node
  * resumes and commits just before its seal. The adoption then fails, and succeeds once that segment has been copied.
  */
 final class OldStores {
     private static final int PARALLEL_SHARD_COUNT = 64;
 
+    /** {@code identity} is null if the store has lost its object {@code cluster}. */
+    private record OldStore(
+            String uri, StoreClient client, @Nullable StoreIdentity identity, CopyCheck check) {}
+
     private final StoreClient store;
     private final String uri;
     private final StoreIdentity identity;
+    private final int shardCount;
     private final StoreAdoption.Options options;
     private final Set<String> visitedUris = ConcurrentHashMap.newKeySet();
-    private final List<String> retiredUris = new CopyOnWriteArrayList<>();
+    private final List<OldStore> checkedStores = new CopyOnWriteArrayList<>();
     private final List<String> unreachableUris = new CopyOnWriteArrayList<>();
 
     /** {@code store}, {@code uri} and {@code identity} are those of the store that is being adopted. */
-    OldStores(StoreClient store, String uri, StoreIdentity identity, StoreAdoption.Options options) {
+    OldStores(StoreClient store, String uri, StoreIdentity identity, int shardCount, StoreAdoption.Options options) {
         this.store = store;
         this.uri = uri;
         this.identity = identity;
+        this.shardCount = shardCount;
         this.options = options;
     }
 
-    List<String> getRetiredUris() {
-        return retiredUris;
+    /** Returns the stores that {@link #retireStores} retires. */
+    List<String> getCheckedUris() {
+        return checkedStores.stream().map(OldStore::uri).toList();
     }
 
     List<String> getUnreachableUris() {
         return unreachableUris;
     }
 
-    CompletableFuture<Void> retireStores(List<LocationProbe.Result> results) {
-        unreachableUris.addAll(LocationProbe.selectUris(results, LocationProbe.Target.UNREACHABLE));
+    /**
+     * Fails unless the old stores among {@code results}, and their successors, may be retired. It changes none of them.
+     *
+     * @param isCopyUsed see {@link CopyCheck}
+     */
+    CompletableFuture<Void> checkStores(List<LocationProbe.Result> results, boolean isCopyUsed) {
+        // An emptied store does not show either that the copy is current.
+        unreachableUris.addAll(LocationProbe.selectUris(results, Target.UNRELATED));
+        unreachableUris.addAll(LocationProbe.selectUris(results, Target.UNREACHABLE));
         checkState(
                 options.ignoresUnreachable() || unreachableUris.isEmpty(),
-                "The cluster has used the stores %s, which did not answer or share a server with this one, so its nodes may still run there. Run the command again, or pass --ignore-unreachable if no node will use those URIs for another store",
+                "The cluster has used the stores %s, which did not answer, no longer hold it, or share a server with this one. So this copy may be outdated, and nodes may still run there. Run the command again, or pass --ignore-unreachable if the copy is complete and no node will use those URIs for another store",
                 unreachableUris);
-        return CompletableFuture.allOf(LocationProbe.selectUris(results, LocationProbe.Target.COPY).stream()
-                .filter(visitedUris::add)
-                .map(this::retireStore)
+        return CompletableFuture.allOf(results.stream()
+                .filter(result -> result.target() == Target.COPY || result.target() == Target.PARTIAL_COPY)
+                .filter(result -> visitedUris.add(result.uri()))
+                .map(result -> readStore(result, isCopyUsed).thenCompose(this::checkStore))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Skips a store that has been forked since. If the cluster has already moved from it, also retires its successor. */
-    private CompletableFuture<Void> retireStore(String oldUri) {
-        StoreClient oldStore = store.newZoneChild(oldUri);
-        return ClusterIdentity.updateFooter(oldStore, footer -> closeStore(oldStore, oldUri, footer))
-                .thenCompose(cluster -> {
-                    StoreIdentity old = cluster.footer().getIdentity();
-                    if (!isSameCluster(old) || old.getSuccessorUri().isEmpty()) {
-                        return completedFuture(null);
-                    }
-                    retiredUris.add(oldUri);
-                    CopyCheck check = new CopyCheck(store, oldStore, oldUri, cluster.shardCount());
-                    return retireShards(oldStore, old, cluster.shardCount())
-                            .thenCompose(ignored -> compareStores(check, /* isRetired= */ true))
-                            .thenCompose(ignored -> StoreLocation.containsLocation(List.of(uri), old.getSuccessorUri())
-                                    ? completedFuture(null)
-                                    : LocationProbe.probeLocations(store, List.of(old.getSuccessorUri()))
-                                            .thenCompose(this::retireStores));
-                });
+    private CompletableFuture<OldStore> readStore(LocationProbe.Result result, boolean isCopyUsed) {
+        StoreClient client = store.newZoneChild(result.uri());
+        CopyCheck check = new CopyCheck(store, client, result.uri(), shardCount, isCopyUsed);
+        return result.target() == Target.PARTIAL_COPY
+                ? completedFuture(new OldStore(result.uri(), client, null, check))
+                : ClusterIdentity.readExisting(client)
+                        .thenCompose(cluster -> LegacyLocations.readIdentity(client, cluster.footer()))
+                        .thenApply(old -> new OldStore(result.uri(), client, old, check));
     }
 
-    private CompletableFuture<ClusterFooter> closeStore(StoreClient oldStore, String oldUri, ClusterFooter footer) {
-        return LegacyLocations.readIdentity(oldStore, footer).thenCompose(old -> {
-            if (!isSameCluster(old) || !old.getSuccessorUri().isEmpty()) {
-                return completedFuture(footer);
-            }
-            return RunningNodes.requireNone(
-                            oldStore, oldUri, "If this store is a copy of it, run 'varve store fork' instead")
-                    .thenCompose(ignored -> compareStores(
-                            new CopyCheck(store, oldStore, oldUri, footer.getShardCount()), /* isRetired= */ false))
-                    // A refused write would be retried without end.
-                    .thenCompose(ignored -> StoreProbe.verifyConditions(
-                            oldStore.getStore(),
-                            "probe/",
-                            store.getEnvironment().getRandom()))
-                    .thenApply(ignored -> footer.toBuilder()
-                            .setIdentity(old.toBuilder().setSuccessorUri(uri))
-                            .build());
-        });
-    }
-
-    /** Nodes have already run on a provisional store, so its roots and its keys differ in any case. */
-    private CompletableFuture<Void> compareStores(CopyCheck check, boolean isRetired) {
-        if (options.allowsRollback()) {
+    /** Skips a store that has been forked since. If the cluster has already moved from it, also checks its successor. */
+    private CompletableFuture<Void> checkStore(OldStore old) {
+        if (old.identity != null && !isSameCluster(old.identity)) {
             return completedFuture(null);
         }
-        return identity.getIsProvisional()
-                ? check.checkStreamRecords()
-                : check.checkLog()
-                        .thenCompose(ignored -> isRetired ? check.checkShardObjects() : completedFuture(null));
+        checkedStores.add(old);
+        String successorUri = old.identity == null ? "" : old.identity.getSuccessorUri();
+        return (successorUri.isEmpty()
+                        ? RunningNodes.requireNone(
+                                old.client, old.uri, "If this store is a copy of it, run 'varve store fork' instead")
+                        : CompletableFuture.allOf())
+                .thenCompose(ignored -> compareStores(old))
+                // A refused write would be retried without end.
+                .thenCompose(ignored -> StoreProbe.verifyConditions(
+                        old.client.getStore(), "probe/", store.getEnvironment().getRandom()))
+                .thenCompose(ignored ->
+                        successorUri.isEmpty() || StoreLocation.containsLocation(List.of(uri), successorUri)
+                                ? completedFuture(null)
+                                : LocationProbe.probeLocations(store, List.of(successorUri))
+                                        .thenCompose(results -> checkStores(results, old.check.isCopyUsed())));
     }
 
-    private CompletableFuture<Void> retireShards(StoreClient oldStore, StoreIdentity old, int shardCount) {
+    /** Retires the stores that have passed {@link #checkStores}. */
+    CompletableFuture<Void> retireStores() {
+        return CompletableFuture.allOf(checkedStores.stream()
+                .map(old -> closeStore(old)
+                        .thenCompose(closed -> retireShards(old.client, closed))
+                        .thenCompose(ignored -> compareStores(old)))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Returns the identity of the closed store. */
+    private CompletableFuture<StoreIdentity> closeStore(OldStore old) {
+        StoreIdentity checked = old.identity;
+        if (checked == null || !checked.getSuccessorUri().isEmpty()) {
+            return completedFuture(Objects.requireNonNullElse(checked, identity));
+        }
+        StoreIdentity closed = checked.toBuilder().setSuccessorUri(uri).build();
+        return ClusterIdentity.updateFooter(old.client, footer -> {
+                    checkState(
+                            !footer.hasIdentity()
+                                    || footer.getIdentity().equals(checked)
+                                    || footer.getIdentity().equals(closed),
+                            "Another process has changed the identity of the store '%s'",
+                            old.uri);
+                    return completedFuture(
+                            footer.toBuilder().setIdentity(closed).build());
+                })
+                .thenApply(ignored -> closed);
+    }
+
+    private CompletableFuture<Void> compareStores(OldStore old) {
+        return options.allowsRollback() ? completedFuture(null) : old.check.compareStores();
+    }
+
+    private CompletableFuture<Void> retireShards(StoreClient oldStore, StoreIdentity old) {
         // Any stream of an earlier release may have a writer on the old store, and so needs its seal (R18).
         StoreIdentity.Builder owner = old.toBuilder().addAdoptionIds(old.getClusterId());
         if (old.getLegacyOwnership() == LegacyOwnership.BY_LOCATION) {

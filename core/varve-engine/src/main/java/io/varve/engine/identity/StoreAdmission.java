@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * <p>A new store records the location of its first node: the URI and the fingerprint. A later node needs that fingerprint,
  * and a recorded URI or one that is proven to lead to the same store. Anything else is a moved store or a copy, which only
  * the operator can tell apart (see {@link StoreAdoption}). A store of an earlier release must open without an operator. So it
- * keeps its id if it shows that it was used at this location, and otherwise gets a new, <b>provisional</b> identity.
+ * keeps its id if it shows that it was used at this location and in no other store, and otherwise gets a new, <b>provisional</b> identity.
  *
  * <p>For example, a bucket is copied to {@code s3://staging}, where a node starts. The copy records {@code s3://production} and
  * that bucket's fingerprint, so the node is refused before it can answer the original's clients or change its zones.
@@ -88,9 +88,8 @@ public final class StoreAdmission {
         return LegacyLocations.readLocations(client)
                 .thenCombine(
                         FingerprintedStore.readFingerprint(store, ClusterIdentity.KEY),
-                        (locations, fingerprint) -> !fingerprint.isEmpty()
-                                && !locations.listUris().isEmpty()
-                                && !locations.contains("", fingerprint))
+                        (locations, fingerprint) ->
+                                !fingerprint.isEmpty() && locations.hasOtherFingerprint(fingerprint))
                 .whenComplete((isCopy, error) -> client.close());
     }
 
@@ -99,6 +98,11 @@ public final class StoreAdmission {
         return fingerprint.isEmpty()
                 || identity.getFingerprint().isEmpty()
                 || identity.getFingerprint().equals(fingerprint);
+    }
+
+    /** Unlike {@link #matchesFingerprint}, requires one. */
+    boolean hasRecordedFingerprint(StoreIdentity identity) {
+        return !fingerprint.isEmpty() && identity.getFingerprint().equals(fingerprint);
     }
 
     private CompletableFuture<ClusterFooter> admitFooter(ClusterFooter footer) {
@@ -138,18 +142,19 @@ public final class StoreAdmission {
         // Nodes can reach one store through different endpoints, but a disk image has the same fingerprint too.
         return LocationProbe.probeLocations(store, identity.getLocationsList()).thenCompose(results -> {
             boolean isAlias = LocationProbe.containsThisStore(results);
-            return isAlias
-                            || !isUpgradedInPlace(identity)
-                            || results.stream().anyMatch(result -> result.target() == LocationProbe.Target.COPY)
+            return isAlias || !isUndeclaredUpgrade(identity) || LocationProbe.containsCopy(results)
                     ? completedFuture(isAlias)
                     : LegacyLocations.readLocations(store)
                             .thenApply(locations -> locations.contains(uri, identity.getLegacyFingerprint()));
         });
     }
 
-    /** The other nodes of such a cluster may use URIs that only the earlier release has recorded. */
-    private static boolean isUpgradedInPlace(StoreIdentity identity) {
-        return identity.hasLegacyFingerprint() && !identity.getNeedsSweep();
+    /**
+     * Returns whether an earlier release wrote the store, and the operator has neither adopted nor forked it since. The other nodes of such a
+     * cluster may use URIs that only that release has recorded.
+     */
+    static boolean isUndeclaredUpgrade(StoreIdentity identity) {
+        return identity.hasLegacyFingerprint() && (identity.getIsProvisional() || !identity.getNeedsSweep());
     }
 
     private String describeRefusal(StoreIdentity identity) {
@@ -162,22 +167,29 @@ public final class StoreAdmission {
 
     private CompletableFuture<StoreIdentity> createLegacyIdentity() {
         return LegacyLocations.readInitialIdentity(store)
-                .thenCompose(initial -> LegacyLocations.readLocations(store).thenCompose(locations -> {
-                    StoreIdentity.Builder identity = initial.toBuilder().addAdoptionIds(generateId());
-                    if (locations.contains(uri, initial.getLegacyFingerprint())
-                            || (uri.isEmpty() && locations.listUris().isEmpty())) {
-                        return ZonalLog.readStreams(store)
-                                .thenCompose(log -> log.registerUnknownStreams(/* allowsOtherCopy= */ true))
-                                .thenApply(ignored -> recordLocation(identity));
-                    }
-                    LOGGER.warn(
-                            "The store gets a new cluster id, because an earlier release wrote it and did not record this location. If it has a zonal log: {}",
-                            REMEDY);
-                    return completedFuture(recordLocation(
-                            identity.setClusterId(deriveProvisionalId(store.getFormat(), (int) generateId()))
-                                    .setIsProvisional(true)
-                                    .setNeedsSweep(true)));
-                }));
+                .thenCompose(initial -> isLegacyOriginal(initial.getLegacyFingerprint())
+                        .thenCompose(isOriginal -> {
+                            StoreIdentity.Builder identity = initial.toBuilder().addAdoptionIds(generateId());
+                            if (isOriginal) {
+                                return ZonalLog.readStreams(store)
+                                        .thenCompose(log -> log.registerUnknownStreams(/* allowsOtherCopy= */ true))
+                                        .thenApply(ignored -> recordLocation(identity));
+                            }
+                            LOGGER.warn(
+                                    "The store gets a new cluster id, because an earlier release wrote it, and it may be a copy. If it has a zonal log: {}",
+                                    REMEDY);
+                            return completedFuture(recordLocation(
+                                    identity.setClusterId(deriveProvisionalId(store.getFormat(), (int) generateId()))
+                                            .setIsProvisional(true)
+                                            .setNeedsSweep(true)));
+                        }));
+    }
+
+    private CompletableFuture<Boolean> isLegacyOriginal(String legacyFingerprint) {
+        return LegacyLocations.readLocations(store)
+                .thenCompose(locations -> locations.contains(uri, legacyFingerprint)
+                        ? locations.mayBeCopy(store, uri, legacyFingerprint).thenApply(mayBeCopy -> !mayBeCopy)
+                        : completedFuture(uri.isEmpty() && locations.listUris().isEmpty()));
     }
 
     /** Returns whether {@code clusterId} is one that a store with {@code format} has had, or was given, in its upgrade. */

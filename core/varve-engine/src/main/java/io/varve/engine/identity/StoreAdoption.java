@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.varve.engine.format.ClusterFooter;
 import io.varve.engine.format.StoreIdentity;
 import io.varve.engine.format.StoreIdentity.LegacyOwnership;
+import io.varve.engine.format.ZonesFooter;
 import io.varve.engine.identity.LocationProbe.Target;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.ShardRetirement;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
  * R42: the operator's two answers to a refused location. An <b>adoption</b> continues the cluster in this store, and a <b>fork</b>
  * makes the store a new cluster. Neither deletes anything, and each can be run again after an interruption.
  *
- * <p>Both take effect with one swap of the {@code cluster} object. An adoption first retires the {@link OldStores},
+ * <p>Both take effect with one swap of the {@code cluster} object. An adoption first runs all its checks. It then retires the {@link OldStores},
  * and records the unknown streams in the zones, so that no erasure overlooks them. After the swap, it
  * takes the zones and lets the nodes delete the streams of stopped writers.
  *
@@ -41,7 +42,7 @@ public final class StoreAdoption {
      * The risks that the operator accepts.
      *
      * @param allowsRollback whether to continue although the old store or the zones have commits that this store lacks
-     * @param ignoresUnreachable whether to continue although an old store does not answer, and so cannot be retired
+     * @param ignoresUnreachable whether to continue although an old store does not answer or is empty, and so cannot be compared or retired
      */
     public record Options(boolean allowsRollback, boolean ignoresUnreachable) {}
 
@@ -71,19 +72,25 @@ public final class StoreAdoption {
         this.identity = identity;
     }
 
-    /** Declares that the cluster continues in {@code store}. Its nodes may run there, but in no other copy of the store. */
+    /**
+     * Declares that the cluster continues in {@code store}. Its nodes may run there, but in no other copy of the store.
+     *
+     * @param changeListener runs before the first change. A failure without that call has had no effect
+     */
     public static CompletableFuture<Report> adoptStore(
-            ObjectStore store, String uri, Options options, Environment environment) {
-        return runCommand(store, uri, environment, adoption -> adoption.runAdoption(options));
+            ObjectStore store, String uri, Options options, Environment environment, Runnable changeListener) {
+        return runCommand(store, uri, environment, adoption -> adoption.runAdoption(options, changeListener));
     }
 
-    /** Declares that {@code store} is a copy, and gives it a cluster id of its own. It changes no other store. */
-    public static CompletableFuture<Report> forkStore(ObjectStore store, String uri, Environment environment) {
+    /** Declares that {@code store} is a copy, and gives it a cluster id of its own. It changes no other store. See {@link #adoptStore}. */
+    public static CompletableFuture<Report> forkStore(
+            ObjectStore store, String uri, Environment environment, Runnable changeListener) {
         return runCommand(
                 store,
                 uri,
                 environment,
-                fork -> fork.runFork().thenApply(result -> new Report(result.getClusterId(), List.of(), List.of())));
+                fork -> fork.runFork(changeListener)
+                        .thenApply(result -> new Report(result.getClusterId(), List.of(), List.of())));
     }
 
     private static CompletableFuture<Report> runCommand(
@@ -109,37 +116,129 @@ public final class StoreAdoption {
                 });
     }
 
-    private CompletableFuture<Report> runAdoption(Options options) {
-        OldStores oldStores = new OldStores(store, uri, identity, options);
-        Set<String> failedZoneUris = new ConcurrentSkipListSet<>();
+    private CompletableFuture<Report> runAdoption(Options options, Runnable changeListener) {
+        OldStores oldStores = new OldStores(store, uri, identity, footer.getShardCount(), options);
         CompletableFuture<Void> nodeCheck = footer.hasIdentity()
                 ? completedFuture(null)
                 : RunningNodes.requireNone(store, uri, "They are of an earlier release, and would fail");
         return nodeCheck
-                .thenCompose(ignored -> retireOldStores(oldStores))
-                .thenCompose(locations -> ZonalLog.readStreams(store)
-                        .thenCompose(log -> log.registerUnknownStreams(options.allowsRollback()))
-                        .thenAccept(failedZoneUris::addAll)
-                        .thenCompose(ignored -> replaceIdentity(createAdoptedIdentity(locations))))
+                .thenCompose(ignored -> checkOldStores(oldStores))
+                .thenCompose(locations -> (options.allowsRollback()
+                                ? CompletableFuture.allOf()
+                                : ZonalLog.readStreams(store).thenCompose(ZonalLog::checkNoOtherCopy))
+                        .thenRun(changeListener)
+                        .thenCompose(ignored -> applyAdoption(options, oldStores, locations)));
+    }
+
+    private CompletableFuture<Report> applyAdoption(Options options, OldStores oldStores, List<String> locations) {
+        Set<String> failedZoneUris = new ConcurrentSkipListSet<>();
+        return oldStores
+                .retireStores()
+                .thenCompose(ignored -> ZonalLog.readStreams(store))
+                .thenCompose(log -> log.registerUnknownStreams(options.allowsRollback()))
+                .thenAccept(failedZoneUris::addAll)
+                .thenCompose(ignored -> replaceIdentity(createAdoptedIdentity(locations)))
                 .thenCompose(adopted -> takeZones(adopted).thenAccept(failedZoneUris::addAll))
-                .thenApply(ignored -> new Report(
-                        identity.getClusterId(),
-                        oldStores.getRetiredUris(),
-                        Stream.concat(oldStores.getUnreachableUris().stream(), failedZoneUris.stream())
-                                .toList()));
+                .handle((ignored, error) -> {
+                    if (error != null) {
+                        throw newUnfinishedException(oldStores, Futures.unwrapCause(error));
+                    }
+                    return new Report(
+                            identity.getClusterId(),
+                            oldStores.getCheckedUris(),
+                            Stream.concat(oldStores.getUnreachableUris().stream(), failedZoneUris.stream())
+                                    .toList());
+                });
+    }
+
+    private static IllegalStateException newUnfinishedException(OldStores oldStores, Throwable cause) {
+        List<String> oldUris = oldStores.getCheckedUris();
+        return new IllegalStateException(
+                "The adoption is unfinished%s: %s"
+                        .formatted(
+                                oldUris.isEmpty()
+                                        ? ""
+                                        : ", and nodes may refuse " + oldUris
+                                                + " until this store or one of those is adopted",
+                                cause.getMessage()),
+                cause);
     }
 
     /** Returns the recorded URIs that still lead to this store. */
-    private CompletableFuture<List<String>> retireOldStores(OldStores oldStores) {
-        CompletableFuture<Boolean> isCurrent = identity.getAdoptionIdsCount() == 0 || identity.getIsProvisional()
-                ? completedFuture(false)
-                : admission.isPermitted(identity);
-        return isCurrent.thenCompose(isInPlace -> isInPlace
-                ? completedFuture(identity.getLocationsList())
-                : probeOtherLocations()
-                        .thenCompose(results -> oldStores
-                                .retireStores(results)
-                                .thenApply(ignored -> LocationProbe.selectUris(results, Target.THIS_STORE))));
+    private CompletableFuture<List<String>> checkOldStores(OldStores oldStores) {
+        return isAdmitted()
+                .thenCompose(isInPlace -> checkLegacyStores(oldStores, isInPlace)
+                        .thenCompose(legacyAliases -> (isInPlace
+                                        ? completedFuture(identity.getLocationsList())
+                                        : checkRecordedStores(oldStores))
+                                .thenApply(aliases -> Stream.concat(aliases.stream(), legacyAliases.stream())
+                                        .toList())));
+    }
+
+    /** Returns whether this release has recorded the store's location, and starts a node here. */
+    private CompletableFuture<Boolean> isAdmitted() {
+        return identity.getAdoptionIdsCount() == 0 ? completedFuture(false) : admission.isPermitted(identity);
+    }
+
+    private CompletableFuture<List<String>> checkRecordedStores(OldStores oldStores) {
+        // A renamed directory keeps its fingerprint, and leaves nothing to compare.
+        boolean isRenamed = identity.getSuccessorUri().isEmpty() && admission.hasRecordedFingerprint(identity);
+        return checkLocations(
+                oldStores,
+                listRecordedUris(),
+                isRenamed ? Set.of(Target.UNRELATED) : Set.of(),
+                /* isCopyUsed= */ false);
+    }
+
+    /** Checks the stores that only release 0.4.0 has recorded, unless the upgrade or the operator has settled that this one replaces them. */
+    private CompletableFuture<List<String>> checkLegacyStores(OldStores oldStores, boolean isInPlace) {
+        return mayBeLegacyCopy()
+                .thenCompose(mayBeCopy -> mayBeCopy && footer.hasIdentity() && !isInPlace
+                        // The move of a cluster that has run since its upgrade concerns them only through their zones.
+                        ? ZonalLog.readStreams(store)
+                                .thenApply(log -> !log.getFooters().stream().allMatch(ZonesFooter::hasClusterId))
+                        : completedFuture(mayBeCopy || !footer.hasIdentity()))
+                .thenCompose(needsCheck -> needsCheck
+                        ? LegacyLocations.readLocations(store)
+                                .thenCompose(locations -> checkLocations(
+                                        oldStores,
+                                        locations.listUris().stream()
+                                                .filter(other ->
+                                                        !StoreLocation.containsLocation(listRecordedUris(), other))
+                                                .toList(),
+                                        // A move under release 0.4.0 deleted the old store's object `cluster`.
+                                        locations.contains("", identity.getLegacyFingerprint())
+                                                ? Set.of(Target.UNRELATED, Target.PARTIAL_COPY)
+                                                : Set.of(),
+                                        /* isCopyUsed= */ footer.hasIdentity()))
+                        : completedFuture(List.of()));
+    }
+
+    /** Release 0.5.0 let such a store keep its id, so it need not be provisional. */
+    private CompletableFuture<Boolean> mayBeLegacyCopy() {
+        return identity.getIsProvisional() || !StoreAdmission.isUndeclaredUpgrade(identity)
+                ? completedFuture(identity.getIsProvisional())
+                : LegacyLocations.readLocations(store)
+                        .thenCompose(locations -> locations.mayBeCopy(store, uri, identity.getLegacyFingerprint()));
+    }
+
+    /** Returns those of {@code uris} that lead to this store. */
+    private CompletableFuture<List<String>> checkLocations(
+            OldStores oldStores, List<String> uris, Set<Target> ignoredTargets, boolean isCopyUsed) {
+        return probeOtherLocations(uris)
+                .thenCompose(results -> oldStores
+                        .checkStores(
+                                results.stream()
+                                        .filter(result -> !ignoredTargets.contains(result.target()))
+                                        .toList(),
+                                isCopyUsed)
+                        .thenApply(ignored -> LocationProbe.selectUris(results, Target.THIS_STORE)));
+    }
+
+    private List<String> listRecordedUris() {
+        return Stream.concat(identity.getLocationsList().stream(), Stream.of(identity.getSuccessorUri()))
+                .filter(other -> !other.isEmpty())
+                .toList();
     }
 
     private StoreIdentity createAdoptedIdentity(List<String> locations) {
@@ -174,21 +273,16 @@ public final class StoreAdoption {
                 .whenComplete((ignored, error) -> owner.close());
     }
 
-    /** Probes every other URI at which this cluster has run. */
-    private CompletableFuture<List<LocationProbe.Result>> probeOtherLocations() {
-        CompletableFuture<List<String>> legacyUris = footer.hasIdentity() && !identity.getIsProvisional()
-                ? completedFuture(List.of())
-                : LegacyLocations.readLocations(store).thenApply(LegacyLocations::listUris);
-        return legacyUris.thenCompose(uris -> LocationProbe.probeLocations(
+    private CompletableFuture<List<LocationProbe.Result>> probeOtherLocations(List<String> uris) {
+        return LocationProbe.probeLocations(
                 store,
-                Stream.of(uris, identity.getLocationsList(), List.of(identity.getSuccessorUri()))
-                        .flatMap(List::stream)
-                        .filter(other -> !other.isEmpty() && !StoreLocation.containsLocation(List.of(uri), other))
+                uris.stream()
+                        .filter(other -> !StoreLocation.containsLocation(List.of(uri), other))
                         .distinct()
-                        .toList()));
+                        .toList());
     }
 
-    private CompletableFuture<StoreIdentity> runFork() {
+    private CompletableFuture<StoreIdentity> runFork(Runnable changeListener) {
         // A paused node of the old cluster could resume in the fork, and commit there under the old id.
         checkState(
                 identity.getSuccessorUri().isEmpty(),
@@ -198,10 +292,12 @@ public final class StoreAdoption {
         return isOriginal().thenCompose(isOriginal -> {
             if (!isOriginal) {
                 return RunningNodes.requireNone(store, uri, "A store in use is no copy")
+                        .thenRun(changeListener)
                         .thenCompose(ignored -> replaceIdentity(admission.createForkIdentity()));
             }
             if (identity.getIsProvisional()) {
                 // It already has an id of its own, which running nodes and their clients keep.
+                changeListener.run();
                 return replaceIdentity(identity.toBuilder()
                         .clearIsProvisional()
                         .clearLegacyFingerprint()
@@ -219,15 +315,20 @@ public final class StoreAdoption {
         });
     }
 
-    /** Returns whether a node would start here under the present cluster id. */
+    /** Returns whether a node would start here under the present cluster id, and no other store may have that id. */
     private CompletableFuture<Boolean> isOriginal() {
-        if (footer.hasIdentity()) {
-            return identity.getAdoptionIdsCount() == 0 ? completedFuture(false) : admission.isPermitted(identity);
+        if (identity.getIsProvisional()) {
+            return isAdmitted();
         }
-        return LegacyLocations.readLocations(store)
-                .thenCompose(locations -> locations.contains(uri, identity.getLegacyFingerprint())
-                        ? completedFuture(true)
-                        : probeOtherLocations().thenApply(LocationProbe::containsThisStore));
+        return mayBeLegacyCopy().thenCompose(mayBeCopy -> {
+            if (mayBeCopy || footer.hasIdentity()) {
+                return mayBeCopy ? completedFuture(false) : isAdmitted();
+            }
+            return LegacyLocations.readLocations(store)
+                    .thenCompose(locations -> locations.contains(uri, identity.getLegacyFingerprint())
+                            ? completedFuture(true)
+                            : probeOtherLocations(locations.listUris()).thenApply(LocationProbe::containsThisStore));
+        });
     }
 
     /** The roots come first, so that a store which admits nodes has none that is retired. */

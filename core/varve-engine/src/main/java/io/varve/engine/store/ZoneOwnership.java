@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * R18: decides what this process may do with a zonal stream, which every copy of the main store names too. Thread-safe.
  *
  * <p>A stream is <b>own</b> if it names this cluster's id, and <b>foreign</b> if a fork has inherited it. One of an earlier release
- * names no id. It is own if it names this store's location, and otherwise <b>undecided</b> until an adoption or a fork.
+ * names no id. It is own if it names the location of a store that kept its id, and otherwise <b>undecided</b> until an adoption or a fork.
  * Only an own stream is ever deleted, and an erasure waits for all but the foreign ones.
  *
  * <p>For example, an operator upgrades a copy of a crashed cluster of release 0.4.0. Its streams name the original's location, so
@@ -78,7 +78,7 @@ public final class ZoneOwnership {
             return zones.getClusterId() == current.getClusterId();
         }
         return current.getLegacyOwnership() == LegacyOwnership.BY_LOCATION
-                ? hasOwnUri(zones) && hasOwnFingerprint(zones)
+                ? !current.getIsProvisional() && hasOwnUri(zones) && hasOwnFingerprint(zones)
                 : current.getLegacyOwnership() == LegacyOwnership.ADOPTED;
     }
 
@@ -155,7 +155,7 @@ public final class ZoneOwnership {
         return store.createObject(STOP_KEY_PREFIX + nodeId, ByteBuffer.allocate(1), Priority.FOREGROUND);
     }
 
-    private static CompletableFuture<Boolean> hasStopRecord(StoreClient store, String nodeId) {
+    public static CompletableFuture<Boolean> hasStopRecord(StoreClient store, String nodeId) {
         return store.readObject(STOP_KEY_PREFIX + nodeId, ByteRange.all(), Priority.FOREGROUND, StoredObject::token)
                 .thenApply(Optional::isPresent);
     }

@@ -12,6 +12,7 @@ import io.varve.engine.store.ZoneOwnership;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,10 @@ import java.util.function.Function;
 public final class ZonalLog {
     private static final int PARALLEL_REQUEST_COUNT = 16;
     private static final long ZONE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final String UNKNOWN_WRITER_PREFIX = "unknown-";
+
+    /** What other copies of the main store have left in the zones. */
+    private record Survey(Map<Long, Set<String>> urisByStream, Set<String> usedUris, List<String> failedUris) {}
 
     private final StoreClient store;
     private final List<ZonesFooter> footers;
@@ -70,8 +75,46 @@ public final class ZonalLog {
      */
     public CompletableFuture<List<String>> registerUnknownStreams(boolean allowsOtherCopy) {
         // An earlier adoption must not have released this writer id.
-        String writerId = "unknown-"
+        String writerId = UNKNOWN_WRITER_PREFIX
                 + HexFormat.of().toHexDigits(store.getEnvironment().getRandom().nextLong());
+        return surveyZones().thenCompose(survey -> {
+            if (!allowsOtherCopy) {
+                checkUnused(survey.usedUris);
+            }
+            return Futures.collectResults(survey.urisByStream.entrySet().stream()
+                            .map(stream -> registerStream(stream.getKey(), newFooter(writerId, stream.getValue())))
+                            .toList())
+                    .thenApply(ignored -> survey.failedUris);
+        });
+    }
+
+    /** Fails if another copy of the main store has used the zones, even if an upgrade has registered its streams. It only reads. */
+    public CompletableFuture<Void> checkNoOtherCopy() {
+        return Futures.runConcurrently(
+                        footers.stream()
+                                .filter(footer -> footer.getWriterNodeId().startsWith(UNKNOWN_WRITER_PREFIX))
+                                .toList(),
+                        PARALLEL_REQUEST_COUNT,
+                        footer -> ZoneOwnership.hasStopRecord(store, footer.getWriterNodeId())
+                                .thenAccept(isReleased -> checkUnused(
+                                        isReleased
+                                                ? List.of()
+                                                : footer.getZonesList().stream()
+                                                        .map(ZonesFooter.Zone::getUri)
+                                                        .toList())),
+                        store.getEventLoop())
+                .thenCompose(ignored -> surveyZones())
+                .thenAccept(survey -> checkUnused(survey.usedUris));
+    }
+
+    private static void checkUnused(Collection<String> usedUris) {
+        checkState(
+                usedUris.isEmpty(),
+                "Another copy of this store has used the log stores %s, and may have later commits. Adopt that copy, or pass --roll-back to discard them",
+                usedUris);
+    }
+
+    private CompletableFuture<Survey> surveyZones() {
         Map<Long, Set<String>> urisByStream = new TreeMap<>();
         Set<String> usedUris = new TreeSet<>();
         return runOnZones(uri -> {
@@ -96,17 +139,7 @@ public final class ZonalLog {
                                         store.getEventLoop());
                     });
                 })
-                .thenCompose(failedUris -> {
-                    checkState(
-                            allowsOtherCopy || usedUris.isEmpty(),
-                            "Another copy of this store has used the log stores %s, and may have later commits. Adopt that copy, or pass --roll-back to discard them",
-                            usedUris);
-                    return Futures.collectResults(urisByStream.entrySet().stream()
-                                    .map(stream ->
-                                            registerStream(stream.getKey(), newFooter(writerId, stream.getValue())))
-                                    .toList())
-                            .thenApply(ignored -> failedUris);
-                });
+                .thenApply(failedUris -> new Survey(urisByStream, usedUris, failedUris));
     }
 
     /** Where possible, the footer names no cluster, so that the stream stays undecided if the adoption is interrupted. */

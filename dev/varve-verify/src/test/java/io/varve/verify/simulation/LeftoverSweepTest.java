@@ -115,6 +115,8 @@ class LeftoverSweepTest implements Scenario {
         assertThat(isComplete(erasure)).isFalse();
         assertThat(findSecrets(ZONES)).isNotEmpty().isEqualTo(foreignKeys);
 
+        assertThatThrownBy(() -> fixture.adoptStore("production")).hasMessageContaining("--roll-back");
+        fixture.allowsRollback = true;
         fixture.adoptStore("production");
         awaitCompletion(erasure, ZONES);
     }

@@ -1,5 +1,6 @@
 package io.varve.verify.simulation;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.varve.client.CommitResult;
@@ -12,6 +13,7 @@ import io.varve.engine.identity.StoreAdoption;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.StoreLocation;
 import io.varve.engine.store.ZoneOpener;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.server.Node;
@@ -28,11 +30,13 @@ import io.varve.testkit.Testbed;
 import io.varve.testkit.VirtualEnvironment;
 import io.varve.testkit.VirtualStore;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -51,6 +55,9 @@ final class MultiStoreFixture {
     boolean allowsRollback;
 
     boolean ignoresUnreachable;
+
+    /** The number of adoptions and forks that have passed their checks. */
+    int changeCount;
 
     /** Wraps the main store of later nodes. */
     UnaryOperator<ObjectStore> storeWrapper = UnaryOperator.identity();
@@ -92,6 +99,21 @@ final class MultiStoreFixture {
     void replaceObject(String uri, String key, ByteBuffer bytes) {
         getStore(uri).getObjects().delete(List.of(key)).join();
         getStore(uri).getObjects().putIfAbsent(key, bytes).join();
+    }
+
+    void deleteKeys(String uri, Predicate<String> isSelected) {
+        listKeys(uri).stream()
+                .filter(isSelected)
+                .forEach(key -> getStore(uri).getObjects().delete(List.of(key)).join());
+    }
+
+    /** Writes the record that a node of release 0.4.0 leaves in its store. */
+    void recordLegacyUse(String uri) {
+        String location = StoreLocation.removeSettings(uri) + " " + fingerprintUri.apply(uri);
+        replaceObject(
+                uri,
+                "locations/%016x".formatted(Hashing.xxh3_64().hashCharsToLong(location)),
+                StandardCharsets.UTF_8.encode(uri));
     }
 
     /** Gives the store {@code uri} another fingerprint, as a rewrite of its objects does. */
@@ -142,7 +164,8 @@ final class MultiStoreFixture {
                 new MainStore(process, uri),
                 reportedUri.apply(uri),
                 new StoreAdoption.Options(allowsRollback, ignoresUnreachable),
-                process.getEnvironment());
+                process.getEnvironment(),
+                () -> changeCount++);
     }
 
     StoreAdoption.Report forkStore(String uri) {
@@ -150,7 +173,8 @@ final class MultiStoreFixture {
     }
 
     CompletableFuture<StoreAdoption.Report> startFork(SimulatedProcess process, String uri) {
-        return StoreAdoption.forkStore(new MainStore(process, uri), reportedUri.apply(uri), process.getEnvironment());
+        return StoreAdoption.forkStore(
+                new MainStore(process, uri), reportedUri.apply(uri), process.getEnvironment(), () -> changeCount++);
     }
 
     /** Drops {@code database} through {@code endpoint}, and returns its erasure. */

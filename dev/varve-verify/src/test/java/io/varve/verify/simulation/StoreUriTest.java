@@ -15,6 +15,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R42: a node starts only at a location that its store has recorded, so one cluster id belongs to one store. */
 class StoreUriTest implements Scenario {
@@ -258,6 +261,42 @@ class StoreUriTest implements Scenario {
         assertThat(startNode("moved")).isEqualTo(clusterId);
         fixture.commitToAll(client);
         assertThat(fixture.readVersions("a:7400")).containsOnly(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/pack/", "revisions/"})
+    void refusedAdoptionLeavesTheOriginalUsable(String omittedKeyPart) {
+        fixture.commitToAll(client);
+        fixture.runSeconds(10);
+        copyStoppedStore("moved");
+        fixture.deleteKeys("moved", key -> key.contains(omittedKeyPart));
+
+        assertThatThrownBy(() -> fixture.adoptStore("moved")).hasMessageContaining(omittedKeyPart);
+
+        assertThat(fixture.changeCount).isZero();
+        assertThat(startNode("production")).isEqualTo(clusterId);
+        fixture.commitToAll(client);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cluster, --roll-back", "'', --ignore-unreachable"})
+    void adoptionRefusesOutdatedCopyOfAPartlyDeletedStore(String deletedPrefix, String remedy) {
+        fixture.copyStore("production", "outdated");
+        fixture.commitToAll(client);
+        fixture.stopNode(node);
+        fixture.deleteKeys("production", key -> key.startsWith(deletedPrefix));
+
+        assertThatThrownBy(() -> fixture.adoptStore("outdated")).hasMessageContaining(remedy);
+    }
+
+    @Test
+    void adoptionRetiresOldStoreWithoutItsClusterObject() {
+        copyStoppedStore("moved");
+        fixture.deleteKeys("production", "cluster"::equals);
+
+        assertThat(fixture.adoptStore("moved").retiredUris()).containsExactly("production");
+
+        assertThat(startNode("moved")).isEqualTo(clusterId);
     }
 
     @Test
