@@ -279,7 +279,7 @@ public final class LocalCluster implements AutoCloseable {
                         startSimulator(config, name, port, LatencyProfile.EXPRESS, config.zoneArguments.apply(index)),
                         applyStoreSettings(SimulatedStore.createZoneUri(index, port))));
                 // A reader in this process opens the zones by their URIs.
-                SimulatedStore.setProcessCredentials();
+                SimulatedStore.registerCredentials(storeUri.toString());
             }
         }
         logZones.forEach(zone -> zone.server().waitUntilListening());

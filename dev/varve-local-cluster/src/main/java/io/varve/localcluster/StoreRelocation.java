@@ -36,7 +36,7 @@ final class StoreRelocation {
     }
 
     private static void changeIdentity(URI uri, boolean isCopy) {
-        SimulatedStore.setProcessCredentials();
+        SimulatedStore.registerCredentials(uri.toString());
         try (ObjectStore store = ObjectStores.open(uri);
                 SystemEnvironment environment = new SystemEnvironment("varve-store", 1, 1)) {
             if (Startup.awaitResult(ClusterIdentity.read(store, environment)).isPresent()) {

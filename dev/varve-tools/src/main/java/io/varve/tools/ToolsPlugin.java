@@ -33,8 +33,6 @@ public final class ToolsPlugin implements Plugin {
 
     @Override
     public void prepareStore(String storeUri) {
-        if (SimulatedStore.isSimulatorUri(storeUri)) {
-            SimulatedStore.setProcessCredentials();
-        }
+        SimulatedStore.registerCredentials(storeUri);
     }
 }

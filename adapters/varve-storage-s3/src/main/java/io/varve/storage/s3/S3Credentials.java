@@ -37,7 +37,7 @@ final class S3Credentials {
     static CredentialCache findCredentials(S3Location location) {
         return location.usesCredentialChain()
                 ? pollProvider(findDefaultProvider())
-                : cacheKeys(findStaticKeys(location));
+                : cacheKeys(EndpointKeys.findKeys(location).orElseGet(() -> findStaticKeys(location)));
     }
 
     static CredentialCache cacheKeys(AwsCredentials keys) {

@@ -24,6 +24,9 @@ final class RollbackCheck {
     private static final int MAX_DIRECTORY_COUNT = 16;
     private static final ByteRange TOKEN_RANGE = new ByteRange.Suffix(1);
 
+    /** Every copy of a cluster's store has this object. It is never deleted, and only releases that count swaps replace it. */
+    private static final String CLUSTER_KEY = "cluster";
+
     /** {@code swapTime} is the modification time of a version that this process has written. */
     private record Version(
             String key, VersionToken token, @Nullable FileTime swapTime) {}
@@ -44,6 +47,9 @@ final class RollbackCheck {
 
     /** Stays set, because another process can swap the old version until its count has caught up. */
     private volatile @Nullable String rolledBackKey;
+
+    /** The first token that this process has found for {@link #CLUSTER_KEY}. */
+    private volatile @Nullable VersionToken clusterToken;
 
     RollbackCheck(Path root) {
         this.root = root;
@@ -104,6 +110,7 @@ final class RollbackCheck {
 
     /** Checks the last swap in each directory, and one more key in turn, which a restore in progress may have reached alone. */
     void verifyVersions() throws IOException {
+        verifyClusterObject();
         for (LastSwap swap : listLastSwaps()) {
             checkFile(() -> checkLastSwap(swap));
         }
@@ -116,6 +123,25 @@ final class RollbackCheck {
             throw new IOException(
                     "'" + root.resolve(key)
                             + "' has had an earlier version than this process knows, so the store may be an old copy; restart the process");
+        }
+    }
+
+    /** The other tokens have no order in a copy of another cluster, or in one that release 0.3.0 wrote. Both differ in this object. */
+    private void verifyClusterObject() throws IOException {
+        VersionToken known = clusterToken;
+        Optional<VersionToken> stored;
+        try {
+            stored = readFile(CLUSTER_KEY, TOKEN_RANGE).map(object -> VersionToken.parseToken(object.token()));
+        } catch (IOException e) {
+            // A damaged file proves no restore.
+            return;
+        }
+        if (known == null) {
+            stored.ifPresent(token -> clusterToken = token);
+        } else if (stored.isPresent() && !stored.get().isOfSameObject(known)) {
+            throw new IOException(
+                    "'" + root.resolve(CLUSTER_KEY)
+                            + "' is not the object that this process found, so the store may be a copy; put it back, or restart the process");
         }
     }
 
@@ -155,6 +181,7 @@ final class RollbackCheck {
         versionsByKey.clear();
         lastSwapsByDirectory.clear();
         rolledBackKey = null;
+        clusterToken = null;
     }
 
     synchronized void closeFiles() throws IOException {

@@ -166,6 +166,26 @@ class RollbackCheckTest {
         assertThat(createObject(store, "log/0")).isInstanceOf(WriteResult.Unknown.class);
     }
 
+    /** {@code cp -r} overwrites each file in place, and gives it a new modification time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesACopyWithUnorderedTokensByItsClusterObject(boolean isOfOtherCluster) throws IOException {
+        createObject(otherProcess, "cluster");
+        Path cluster = file.resolveSibling("../../cluster").normalize();
+        byte[] savedCluster = Files.readAllBytes(cluster);
+        swapObject(otherProcess, "cluster");
+        swapObject(store, KEY);
+        savedBytes[savedBytes.length - VersionToken.BYTES] ^= 1;
+        if (isOfOtherCluster) {
+            savedCluster[savedCluster.length - VersionToken.BYTES] ^= 1;
+        }
+
+        Files.write(file, savedBytes);
+        Files.write(cluster, savedCluster);
+
+        assertThat(createObject(store, "log/0")).isInstanceOf(WriteResult.Unknown.class);
+    }
+
     @Test
     void acceptsAKeyThatAnotherProcessSwapsOrCreatesAgain() {
         swapObject(store, KEY);
