@@ -17,10 +17,6 @@ public abstract class ForwardingObjectStore implements ObjectStore {
         this.delegate = delegate;
     }
 
-    final ObjectStore getDelegate() {
-        return delegate;
-    }
-
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
         return delegate.get(key, range);
@@ -44,6 +40,16 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     @Override
     public CompletableFuture<DeleteResult> delete(List<String> keys) {
         return delegate.delete(keys);
+    }
+
+    @Override
+    public int getServerCount() {
+        return delegate.getServerCount();
+    }
+
+    @Override
+    public int getServerIndex(String key) {
+        return delegate.getServerIndex(key);
     }
 
     @Override

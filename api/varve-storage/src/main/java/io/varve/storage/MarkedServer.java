@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** R30: withholds each reply that would confirm a write, a listing or a deletion, until a later read finds the {@link ServerMarker}. Thread-safe. */
-final class MarkedServer extends ForwardingObjectStore {
+final class MarkedServer extends StoreDecorator {
 
     /** Exceeds the writes that an adapter has in flight. */
     private static final int MAX_UNCONFIRMED_KEY_COUNT = 16_384;
@@ -29,33 +29,31 @@ final class MarkedServer extends ForwardingObjectStore {
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
         boolean checksAbsence = isMarkerMissing;
         return checksAbsence || isUnconfirmed(key)
-                ? sendVerified(server -> server.get(key, range), stored -> checksAbsence || stored.isPresent())
-                : super.get(key, range);
+                ? sendVerified(
+                        server -> server.get(key, range, context),
+                        stored -> checksAbsence || stored.isPresent(),
+                        context)
+                : super.get(key, range, context);
     }
 
     @Override
     public CompletableFuture<Optional<ObjectSummary>> head(String key) {
         return isUnconfirmed(key) || isMarkerMissing
                 ? sendVerified(server -> server.head(key), Optional::isPresent)
-                : getDelegate().head(key);
+                : super.head(key);
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
-        return sendWrite(key, server -> server.putIfAbsent(key, body));
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return sendWrite(key, server -> server.putIfAbsent(key, bytes));
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return sendWrite(key, server -> server.putIfAbsent(key, body, context), context);
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return sendWrite(key, server -> server.compareAndSwap(key, token, bytes));
+        return sendWrite(key, server -> server.compareAndSwap(key, token, bytes), new RequestContext());
     }
 
     @Override
@@ -71,11 +69,11 @@ final class MarkedServer extends ForwardingObjectStore {
     }
 
     private CompletableFuture<WriteResult> sendWrite(
-            String key, Function<ObjectStore, CompletableFuture<WriteResult>> write) {
+            String key, Function<ObjectStore, CompletableFuture<WriteResult>> write, RequestContext context) {
         if (marker.exists()) {
             addUnconfirmedKey(key);
         }
-        return sendVerified(write, result -> !(result instanceof WriteResult.Unknown))
+        return sendVerified(write, result -> !(result instanceof WriteResult.Unknown), context)
                 .handle((result, failure) -> {
                     if (failure != null) {
                         return StorageException.wrapFailure("Write of " + key, failure)
@@ -91,7 +89,12 @@ final class MarkedServer extends ForwardingObjectStore {
 
     private <T> CompletableFuture<T> sendVerified(
             Function<ObjectStore, CompletableFuture<T>> request, Predicate<T> needsCheck) {
-        return marker.sendVerified(request, needsCheck).whenComplete((reply, failure) -> {
+        return sendVerified(request, needsCheck, new RequestContext());
+    }
+
+    private <T> CompletableFuture<T> sendVerified(
+            Function<ObjectStore, CompletableFuture<T>> request, Predicate<T> needsCheck, RequestContext context) {
+        return marker.sendVerified(request, needsCheck, context).whenComplete((reply, failure) -> {
             if (failure == null
                     ? needsCheck.test(reply)
                     : failure.getCause() instanceof VerifiedServer.ReplacedServerException) {

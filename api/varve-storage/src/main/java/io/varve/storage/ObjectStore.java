@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The storage adapter contract: five asynchronous operations on bytes, and two optional ones that only save time.
+ * The storage adapter contract: five asynchronous operations on bytes, and optional ones that only save time or memory.
  *
  * <p>Implementations are thread-safe, never block the caller, never retry a write, and complete every future within a
  * bounded time, on any thread. Operations on one key are linearizable, and an applied write is durable. Keys are
@@ -21,6 +21,11 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Reads the part of the object inside {@code range}. The result is empty only if the key is absent. */
     CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range);
+
+    /** Like {@link #get(String, ByteRange)}. An adapter overrides it to report its progress, and to fail early if it is cancelled. */
+    default CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
+        return get(key, range);
+    }
 
     /**
      * Describes the object. An adapter overrides it if its store reports a CRC-32C faster than bytes, as with HTTP's HEAD. Unlike
@@ -46,6 +51,11 @@ public interface ObjectStore extends AutoCloseable {
         return putIfAbsent(key, body.toByteBuffer());
     }
 
+    /** Like {@link #putIfAbsent(String, ObjectBody)}. An adapter overrides it to report its progress, and to stop if it is cancelled. */
+    default CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return putIfAbsent(key, body);
+    }
+
     /** Replaces the object if its version token is {@code token}. Otherwise like {@link #putIfAbsent(String, ByteBuffer)}. */
     CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes);
 
@@ -57,6 +67,16 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Deletes up to {@link #MAX_DELETE_KEYS} keys. An absent key counts as deleted. */
     CompletableFuture<DeleteResult> delete(List<String> keys);
+
+    /** Returns the number of servers among which the adapter divides the keys. The engine limits its requests to each. */
+    default int getServerCount() {
+        return 1;
+    }
+
+    /** Returns the server of {@code key}, from 0 to below {@link #getServerCount}. */
+    default int getServerIndex(String key) {
+        return 0;
+    }
 
     @Override
     void close();

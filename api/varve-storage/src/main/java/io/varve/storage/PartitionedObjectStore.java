@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes keys over several stores. The number and order of the partitions are fixed for the life of the data. */
-public final class PartitionedObjectStore implements InspectableStore, FingerprintedStore, ReplaceableStore {
+public final class PartitionedObjectStore
+        implements CancellableStore, InspectableStore, FingerprintedStore, ReplaceableStore {
     /** Temporary keys, whose absence proves nothing. They need no verified layout, so a check of a store leaves no marker. */
     private static final String PROBE_PREFIX = "probe/";
 
@@ -183,12 +184,14 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
         return serverMarkers.stream().mapToLong(ServerMarker::getWriteCount).sum();
     }
 
-    /** Returns the number of servers behind {@code store}. */
-    static int countPartitions(ObjectStore store) {
-        if (store instanceof ForwardingObjectStore forwarding) {
-            return countPartitions(forwarding.getDelegate());
-        }
-        return store instanceof PartitionedObjectStore partitioned ? partitioned.partitions.size() : 1;
+    @Override
+    public int getServerCount() {
+        return servers.size();
+    }
+
+    @Override
+    public int getServerIndex(String key) {
+        return getPartitionIndex(key, servers.size());
     }
 
     // Part of the storage format. The multiplication spreads keys that differ only in their last character.
@@ -198,14 +201,14 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
     }
 
     private ObjectStore getPartition(String key) {
-        return partitions.get(getPartitionIndex(key, partitions.size()));
+        return partitions.get(getServerIndex(key));
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
         StoreKeys.checkKey(key);
         CompletableFuture<Optional<StoredObject>> result =
-                verification.runRequest(key, () -> getPartition(key).get(key, range));
+                verification.runRequest(key, () -> getPartition(key).get(key, range, context));
         return key.equals(CLUSTER_KEY) && range instanceof ByteRange.All
                 ? result.thenApply(stored -> {
                     stored.ifPresent(object -> clusterId.compareAndSet(null, extractId(object)));
@@ -232,14 +235,8 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
-        return runWrite(key, () -> getPartition(key).putIfAbsent(key, body));
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        ByteBuffer content = bytes.duplicate();
-        return runWrite(key, () -> getPartition(key).putIfAbsent(key, content));
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return runWrite(key, () -> getPartition(key).putIfAbsent(key, body, context));
     }
 
     @Override
@@ -279,7 +276,7 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
         Map<Integer, List<String>> keysByPartition = new TreeMap<>();
         for (String key : keys) {
             keysByPartition
-                    .computeIfAbsent(getPartitionIndex(key, partitions.size()), index -> new ArrayList<>())
+                    .computeIfAbsent(getServerIndex(key), index -> new ArrayList<>())
                     .add(key);
         }
         CompletableFuture<Map<String, StorageException>> failures = CompletableFuture.completedFuture(new TreeMap<>());
@@ -311,17 +308,17 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
 
     @Override
     public CompletableFuture<String> readFingerprint(String key) {
-        return FingerprintedStore.readFingerprint(servers.get(getPartitionIndex(key, servers.size())), key);
+        return FingerprintedStore.readFingerprint(servers.get(getServerIndex(key)), key);
     }
 
     @Override
     public CompletableFuture<Optional<Instant>> readWriteTime(String key) {
-        return FingerprintedStore.readWriteTime(servers.get(getPartitionIndex(key, servers.size())), key);
+        return FingerprintedStore.readWriteTime(servers.get(getServerIndex(key)), key);
     }
 
     @Override
     public CompletableFuture<Optional<Instant>> readServerTime(String key) {
-        return FingerprintedStore.readServerTime(servers.get(getPartitionIndex(key, servers.size())), key);
+        return FingerprintedStore.readServerTime(servers.get(getServerIndex(key)), key);
     }
 
     @Override

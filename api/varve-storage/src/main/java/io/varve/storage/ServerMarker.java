@@ -91,12 +91,19 @@ final class ServerMarker {
 
     /** Returns the reply to {@code request}. If it {@code needsCheck}, the same connection must first show the marker. */
     <T> CompletableFuture<T> sendVerified(
-            Function<ObjectStore, CompletableFuture<T>> request, Predicate<T> needsCheck) {
+            Function<ObjectStore, CompletableFuture<T>> request, Predicate<T> needsCheck, RequestContext context) {
         Function<ObjectStore, CompletableFuture<T>> requests = connection -> request.apply(connection)
                 .thenCompose(reply -> needsCheck.test(reply)
-                        ? checkMarker(connection).thenApply(ignored -> reply)
+                        ? failOnCancellation(checkMarker(connection).thenApply(ignored -> reply), context)
                         : CompletableFuture.completedFuture(reply));
         return exists() ? runOnOneConnection(requests) : requests.apply(server);
+    }
+
+    /** A check that hangs must not make the caller keep the body of a write that it no longer needs. */
+    private static <T> CompletableFuture<T> failOnCancellation(CompletableFuture<T> check, RequestContext context) {
+        context.addCancellationListener(
+                () -> check.completeExceptionally(new StorageException("the request was cancelled", null)));
+        return check;
     }
 
     private <T> CompletableFuture<T> runOnOneConnection(Function<ObjectStore, CompletableFuture<T>> requests) {

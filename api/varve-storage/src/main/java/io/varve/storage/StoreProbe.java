@@ -34,7 +34,7 @@ public final class StoreProbe {
         List<CompletableFuture<?>> steps = new ArrayList<>();
         List<String> sequenceKeys = new ArrayList<>();
         List<CompletableFuture<Void>> sequences = new ArrayList<>();
-        int partitionCount = PartitionedObjectStore.countPartitions(store);
+        int partitionCount = store.getServerCount();
         for (int index = 0; index < partitionCount; index++) {
             List<String> partitionKeys = selectKeys(baseKey, index, partitionCount);
             keys.addAll(partitionKeys);

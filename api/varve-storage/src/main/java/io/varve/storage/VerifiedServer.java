@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Withholds a server's replies after a silence, until a check shows that it still has the store's data. A server that restarts
  * without its disk accepts every create and denies every key, and each restart is a silence. Thread-safe.
  */
-final class VerifiedServer extends ForwardingObjectStore {
+final class VerifiedServer extends StoreDecorator {
     private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Bounds the loss if a gateway switches to another server without a silence. */
@@ -52,23 +52,18 @@ final class VerifiedServer extends ForwardingObjectStore {
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        return sendRequest(() -> super.get(key, range)).thenCompose(this::releaseReply);
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
+        return sendRequest(() -> super.get(key, range, context)).thenCompose(this::releaseReply);
     }
 
     @Override
     public CompletableFuture<Optional<ObjectSummary>> head(String key) {
-        return sendRequest(() -> getDelegate().head(key)).thenCompose(this::releaseReply);
+        return sendRequest(() -> super.head(key)).thenCompose(this::releaseReply);
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
-        return sendWrite(key, () -> getDelegate().putIfAbsent(key, body));
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return sendWrite(key, () -> super.putIfAbsent(key, bytes));
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return sendWrite(key, () -> super.putIfAbsent(key, body, context));
     }
 
     @Override

@@ -4,37 +4,22 @@ import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
-import io.varve.storage.ForwardingObjectStore;
-import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
-import io.varve.storage.ObjectSummary;
 import io.varve.storage.StorageException;
+import io.varve.storage.StoreDecorator;
 import io.varve.storage.WriteResult;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Deletes a shard's objects only while the store holds this cluster. A cluster that is restored into its bucket has the same keys. */
-final class DeletionGuard extends ForwardingObjectStore {
+final class DeletionGuard extends StoreDecorator {
     private static final String SHARD_PREFIX = "shards/";
 
-    private final ObjectStore store;
     private final ObjectFormat format;
 
     DeletionGuard(ObjectStore store, ObjectFormat format) {
         super(store);
-        this.store = store;
         this.format = format;
-    }
-
-    @Override
-    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
-        return store.head(key);
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
-        return store.putIfAbsent(key, body);
     }
 
     @Override

@@ -30,7 +30,7 @@ final class AccountSettings {
     }
 
     private static Mono<List<StoreFinding>> inspectAccount(BlockBlobAsyncClient probeBlob, Duration requestTimeout) {
-        return AzureErrors.limitDuration(probeBlob.getAccountInfo(), requestTimeout, 0)
+        return AzureErrors.limitDuration(probeBlob.getAccountInfo(), requestTimeout)
                 .map(account -> List.of(
                         assessRedundancy(String.valueOf(account.getSkuName())),
                         account.isHierarchicalNamespaceEnabled()
@@ -65,7 +65,7 @@ final class AccountSettings {
                                 assessVersioning(written.getVersionId()),
                                 assessSoftDelete(deletion.getHeaders().getValue(PERMANENT_DELETION)),
                                 LIFECYCLE)));
-        return AzureErrors.limitDuration(findings, requestTimeout, 0).onErrorResume(failure -> {
+        return AzureErrors.limitDuration(findings, requestTimeout).onErrorResume(failure -> {
             String message = String.valueOf(AzureErrors.describeFailure("The write and deletion of a probe", failure)
                     .getMessage());
             return Mono.just(List.of(

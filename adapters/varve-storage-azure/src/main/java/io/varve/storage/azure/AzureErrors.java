@@ -4,10 +4,14 @@ import com.azure.core.exception.HttpResponseException;
 import com.azure.core.http.HttpHeaderName;
 import com.azure.storage.blob.models.BlobErrorCode;
 import com.azure.storage.blob.models.BlobStorageException;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import io.varve.storage.WriteResult.Reason;
+import io.varve.storage.internal.ProgressTimeout;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +20,6 @@ import reactor.util.context.Context;
 
 /** Classifies Azure's errors (R1). Only an error code is an answer: a status alone, such as 404, has several meanings. */
 final class AzureErrors {
-    private static final long TIMEOUT_NANOS_PER_BYTE = Duration.ofSeconds(1).toNanos() >> 20;
-
     /** A timeout cancels the exchange, which then fails too. Reactor would log that with a stack trace. */
     private static final Context IGNORE_LATE_ERRORS =
             Context.of("reactor.onErrorDropped.local", (Consumer<Throwable>) error -> {});
@@ -63,12 +65,30 @@ final class AzureErrors {
         return status == 409 ? Reason.REFUSED : Reason.fromHttpStatus(status);
     }
 
-    /** Fails {@code request} after {@code baseTimeout} plus one second for each MiB of {@code byteCount}. */
-    static <T> Mono<T> limitDuration(Mono<T> request, Duration baseTimeout, long byteCount) {
-        Duration timeout = baseTimeout.plusNanos(byteCount * TIMEOUT_NANOS_PER_BYTE);
-        return request.timeout(
-                        timeout,
-                        Mono.error(() -> new StorageException("timed out after " + timeout.toMillis() + " ms", null)))
+    /** Fails {@code request}, which transfers no object, after {@code timeout}. */
+    static <T> Mono<T> limitDuration(Mono<T> request, Duration timeout) {
+        return monitorTransfer(timeout, new RequestContext(), progressListener -> request);
+    }
+
+    /** Fails the result of {@code transfer} if it is cancelled, or passes no buffer to its listener for {@code duration}. */
+    static <T> Mono<T> monitorTransfer(
+            Duration duration, RequestContext context, Function<Consumer<ByteBuffer>, Mono<T>> transfer) {
+        return Mono.defer(() -> {
+                    ProgressTimeout timeout = new ProgressTimeout(duration, System::nanoTime);
+                    Mono<String> expiry = Mono.defer(
+                                    () -> Mono.delay(Duration.ofNanos(Math.max(0, timeout.getRemainingNanos()))))
+                            .repeat(() -> timeout.getRemainingNanos() > 0)
+                            .then(Mono.fromSupplier(timeout::describeExpiry));
+                    Mono<String> cancellation = Mono.create(
+                            sink -> context.addCancellationListener(() -> sink.success("the request was cancelled")));
+                    return Mono.firstWithSignal(
+                            Mono.firstWithSignal(cancellation, expiry)
+                                    .flatMap(message -> Mono.<T>error(new StorageException(message, null))),
+                            transfer.apply(buffer -> {
+                                timeout.recordProgress();
+                                context.recordTransfer(buffer.remaining());
+                            }));
+                })
                 .contextWrite(IGNORE_LATE_ERRORS);
     }
 

@@ -2,7 +2,6 @@ package io.varve.storage.azure;
 
 import com.azure.core.http.HttpHeaderName;
 import com.azure.core.http.rest.PagedResponse;
-import com.azure.core.util.BinaryData;
 import com.azure.core.util.DateTimeRfc1123;
 import com.azure.storage.blob.BlobContainerAsyncClient;
 import com.azure.storage.blob.BlobServiceAsyncClient;
@@ -14,16 +13,20 @@ import com.azure.storage.blob.models.ListBlobsOptions;
 import com.azure.storage.blob.options.BlockBlobSimpleUploadOptions;
 import com.azure.storage.blob.specialized.BlockBlobAsyncClient;
 import io.varve.storage.ByteRange;
+import io.varve.storage.CancellableStore;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.FingerprintedStore;
 import io.varve.storage.InspectableStore;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectBody;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.TokenReader;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.BodySlicer;
 import io.varve.storage.internal.ErrorPages;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -46,7 +49,7 @@ import reactor.core.publisher.Mono;
 import reactor.core.scheduler.Schedulers;
 
 /** The Azure Blob Storage adapter. An object is a block blob, and its version token is the ETag. */
-final class AzureObjectStore implements InspectableStore, FingerprintedStore, TokenReader {
+final class AzureObjectStore implements CancellableStore, InspectableStore, FingerprintedStore, TokenReader {
     /** With soft delete or versioning, a listing also scans the deleted blobs under its prefix. */
     private static final int LIST_TIMEOUT_FACTOR = 3;
 
@@ -65,9 +68,9 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore, To
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
         StoreKeys.checkKey(key);
-        return startOperation(() -> new BlobReader(getBlob(key), range, requestTimeout).readRange())
+        return startOperation(() -> new BlobReader(getBlob(key), range, requestTimeout, context).readRange())
                 .map(Optional::of)
                 .onErrorReturn(failure -> AzureErrors.hasCode(failure, BlobErrorCode.BLOB_NOT_FOUND), Optional.empty())
                 .onErrorMap(failure -> AzureErrors.describeFailure("Azure get of " + key, failure))
@@ -77,7 +80,7 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore, To
     @Override
     public CompletableFuture<Optional<String>> readToken(String key) {
         StoreKeys.checkKey(key);
-        return startOperation(() -> AzureErrors.limitDuration(getBlob(key).getProperties(), requestTimeout, 0))
+        return startOperation(() -> AzureErrors.limitDuration(getBlob(key).getProperties(), requestTimeout))
                 .map(properties -> {
                     ErrorPages.checkObjectType(properties.getContentType());
                     return Optional.of(AzureErrors.requireToken(properties.getETag()));
@@ -88,35 +91,57 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore, To
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return putBlob(key, new BlobRequestConditions().setIfNoneMatch("*"), bytes.slice());
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return putBlob(key, new BlobRequestConditions().setIfNoneMatch("*"), body, context);
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return putBlob(key, new BlobRequestConditions().setIfMatch('"' + token + '"'), bytes.slice());
+        return putBlob(
+                key,
+                new BlobRequestConditions().setIfMatch('"' + token + '"'),
+                ObjectBody.of(bytes),
+                new RequestContext());
     }
 
-    private CompletableFuture<WriteResult> putBlob(String key, BlobRequestConditions conditions, ByteBuffer bytes) {
+    private CompletableFuture<WriteResult> putBlob(
+            String key, BlobRequestConditions conditions, ObjectBody body, RequestContext context) {
         StoreKeys.checkKey(key);
-        return startOperation(() -> uploadBlob(key, conditions, bytes))
+        return startOperation(() -> uploadBlob(key, conditions, body, context))
                 .onErrorReturn(AzureObjectStore::isConditionFailure, new WriteResult.ConditionFailed())
                 .onErrorResume(failure -> Mono.just(AzureErrors.describeFailure("Azure write of " + key, failure)
                         .toWriteResult()))
                 .toFuture();
     }
 
-    private Mono<WriteResult> uploadBlob(String key, BlobRequestConditions conditions, ByteBuffer bytes)
+    private Mono<WriteResult> uploadBlob(
+            String key, BlobRequestConditions conditions, ObjectBody body, RequestContext context)
             throws NoSuchAlgorithmException {
-        byte[] body = new byte[bytes.remaining()];
-        bytes.get(body);
-        BlockBlobSimpleUploadOptions options = new BlockBlobSimpleUploadOptions(BinaryData.fromBytes(body))
-                .setContentMd5(MessageDigest.getInstance("MD5").digest(body))
-                .setRequestConditions(conditions);
-        return AzureErrors.limitDuration(getBlob(key).uploadWithResponse(options), requestTimeout, body.length)
+        MessageDigest digest = MessageDigest.getInstance("MD5");
+        body.getParts().forEach(digest::update);
+        return AzureErrors.monitorTransfer(
+                        requestTimeout,
+                        context,
+                        progressListener -> getBlob(key)
+                                .uploadWithResponse(new BlockBlobSimpleUploadOptions(
+                                                copySlices(body).doOnNext(progressListener), body.getSize())
+                                        .setContentMd5(digest.digest())
+                                        .setRequestConditions(conditions)))
                 .map(response -> new WriteResult.Applied(
                         AzureErrors.requireToken(response.getValue().getETag()),
                         parseDateMillis(response.getHeaders().getValue(HttpHeaderName.DATE))));
+    }
+
+    /** The slices are copies, because the HTTP client can read one after the body is released. */
+    private static Flux<ByteBuffer> copySlices(ObjectBody body) {
+        return Flux.generate(() -> new BodySlicer(body), (slicer, sink) -> {
+            if (slicer.hasRemaining()) {
+                sink.next(slicer.copyNextSlice());
+            } else {
+                sink.complete();
+            }
+            return slicer;
+        });
     }
 
     private static OptionalLong parseDateMillis(@Nullable String date) {
@@ -149,8 +174,7 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore, To
                                 .byPage()
                                 .take(1, true)
                                 .single(),
-                        requestTimeout.multipliedBy(LIST_TIMEOUT_FACTOR),
-                        0))
+                        requestTimeout.multipliedBy(LIST_TIMEOUT_FACTOR)))
                 .map(this::convertPage)
                 .onErrorMap(failure -> AzureErrors.describeFailure("Azure list of " + prefix, failure))
                 .toFuture();
@@ -183,7 +207,7 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore, To
 
     /** Returns the error, or nothing if the deletion is confirmed. */
     private Mono<StorageException> deleteBlob(String key) {
-        return startOperation(() -> AzureErrors.limitDuration(getBlob(key).delete(), requestTimeout, 0))
+        return startOperation(() -> AzureErrors.limitDuration(getBlob(key).delete(), requestTimeout))
                 .then(Mono.<StorageException>empty())
                 .onErrorComplete(failure -> AzureErrors.hasCode(failure, BlobErrorCode.BLOB_NOT_FOUND))
                 .onErrorResume(failure -> Mono.just(AzureErrors.describeFailure("Azure delete of " + key, failure)));
@@ -200,8 +224,8 @@ final class AzureObjectStore implements InspectableStore, FingerprintedStore, To
 
     @Override
     public CompletableFuture<Optional<Instant>> readServerTime(String key) {
-        return startOperation(() ->
-                        AzureErrors.limitDuration(getBlob(key).getPropertiesWithResponse(null), requestTimeout, 0))
+        return startOperation(
+                        () -> AzureErrors.limitDuration(getBlob(key).getPropertiesWithResponse(null), requestTimeout))
                 .map(response -> parseDateMillis(response.getHeaders().getValue(HttpHeaderName.DATE)).stream()
                         .mapToObj(Instant::ofEpochMilli)
                         .findFirst())

@@ -7,6 +7,7 @@ import com.azure.storage.blob.models.BlobRange;
 import com.azure.storage.blob.models.DownloadRetryOptions;
 import com.azure.storage.blob.specialized.BlockBlobAsyncClient;
 import io.varve.storage.ByteRange;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.internal.ErrorPages;
@@ -33,8 +34,10 @@ final class BlobReader {
     private final BlockBlobAsyncClient blob;
     private final ByteRange range;
     private final Duration requestTimeout;
+    private final RequestContext context;
 
-    BlobReader(BlockBlobAsyncClient blob, ByteRange range, Duration requestTimeout) {
+    BlobReader(BlockBlobAsyncClient blob, ByteRange range, Duration requestTimeout, RequestContext context) {
+        this.context = context;
         this.blob = blob;
         this.range = range;
         this.requestTimeout = requestTimeout;
@@ -74,8 +77,10 @@ final class BlobReader {
 
     private Mono<Part> fetchPart(BlobRange request) {
         DownloadRetryOptions noRetries = new DownloadRetryOptions().setMaxRetryRequests(0);
-        return AzureErrors.limitDuration(
-                        blob.downloadStreamWithResponse(request, noRetries, null, false), requestTimeout, 0)
+        return AzureErrors.monitorTransfer(
+                        requestTimeout,
+                        context,
+                        progressListener -> blob.downloadStreamWithResponse(request, noRetries, null, false))
                 .flatMap(this::receivePart)
                 .onErrorResume(failure -> AzureErrors.hasStatus(failure, 416), failure -> fetchProperties());
     }
@@ -83,10 +88,11 @@ final class BlobReader {
     private Mono<Part> receivePart(BlobDownloadAsyncResponse response) {
         BlobDownloadHeaders headers = response.getDeserializedHeaders();
         int length = Math.toIntExact(headers.getContentLength());
-        return AzureErrors.limitDuration(
-                        FluxUtil.collectBytesInByteBufferStream(response.getValue(), Math.max(1, length)),
+        return AzureErrors.monitorTransfer(
                         requestTimeout,
-                        length)
+                        context,
+                        progressListener -> FluxUtil.collectBytesInByteBufferStream(
+                                response.getValue().doOnNext(progressListener), Math.max(1, length)))
                 .map(bytes -> {
                     ErrorPages.checkObjectType(headers.getContentType(), ByteBuffer.wrap(bytes));
                     String token = AzureErrors.requireToken(headers.getETag());
@@ -107,7 +113,7 @@ final class BlobReader {
 
     /** The error for a range beyond the end carries no token. */
     private Mono<Part> fetchProperties() {
-        return AzureErrors.limitDuration(blob.getProperties(), requestTimeout, 0)
+        return AzureErrors.limitDuration(blob.getProperties(), requestTimeout)
                 .map(properties -> new Part(
                         0,
                         ByteBuffer.allocate(0),

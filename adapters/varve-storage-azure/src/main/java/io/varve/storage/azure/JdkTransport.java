@@ -9,6 +9,7 @@ import com.azure.core.http.jdk.httpclient.JdkHttpClientBuilder;
 import com.azure.core.util.ConfigurationBuilder;
 import com.azure.core.util.Context;
 import io.varve.storage.internal.HttpsProxy;
+import io.varve.storage.internal.ProgressTimeout;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -28,6 +29,9 @@ final class JdkTransport implements HttpClient {
     static {
         // By default the JDK sends no password to a proxy. It reads this property once, when its first client starts.
         System.getProperties().putIfAbsent(DISABLED_SCHEMES_PROPERTY, "");
+        // The JDK has no such option for a single client.
+        System.getProperties()
+                .putIfAbsent("jdk.httpclient.sendBufferSize", Integer.toString(ProgressTimeout.SEND_BUFFER_BYTES));
     }
 
     // With the global configuration, the SDK would replace the selector.

@@ -1,5 +1,6 @@
 package io.varve.storage.s3;
 
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -48,15 +49,7 @@ final class BucketClient implements AutoCloseable {
 
     /** Sends the request that {@code factory} builds on an event loop, at most once. */
     CompletableFuture<S3Reply> sendRequest(Function<S3Requests, S3Requests.Unsigned> factory) {
-        return sendRequest(RequestKind.OTHER, factory);
-    }
-
-    CompletableFuture<S3Reply> sendPut(Function<S3Requests, S3Requests.Unsigned> factory) {
-        return sendRequest(RequestKind.PUT, factory);
-    }
-
-    CompletableFuture<S3Reply> sendList(Function<S3Requests, S3Requests.Unsigned> factory) {
-        return sendRequest(RequestKind.LIST, factory);
+        return sendRequest(RequestKind.OTHER, new RequestContext(), factory);
     }
 
     /** Gives {@code steps} a client whose consecutive requests use one connection. */
@@ -64,12 +57,15 @@ final class BucketClient implements AutoCloseable {
         return transport.leaseConnection(newLease -> steps.apply(new BucketClient(this, newLease)));
     }
 
-    private CompletableFuture<S3Reply> sendRequest(
-            RequestKind kind, Function<S3Requests, S3Requests.Unsigned> factory) {
+    CompletableFuture<S3Reply> sendRequest(
+            RequestKind kind, RequestContext context, Function<S3Requests, S3Requests.Unsigned> factory) {
         return signingCredentials
                 .getCredentials()
                 .thenCompose(credentials -> transport.sendRequest(
-                        kind, lease, () -> signer.signRequest(factory.apply(requests), credentials, usesSessions)))
+                        kind,
+                        lease,
+                        context,
+                        () -> signer.signRequest(factory.apply(requests), credentials, usesSessions)))
                 .thenApply(response -> {
                     // S3 reports revoked or expired credentials with either status.
                     if (response.status() == 400 || response.status() == 403) {
@@ -84,6 +80,7 @@ final class BucketClient implements AutoCloseable {
                 .thenCompose(credentials -> transport.sendRequest(
                         RequestKind.OTHER,
                         null,
+                        new RequestContext(),
                         () -> signer.signRequest(requests.createSession(), credentials, false)))
                 .thenApply(response -> new CredentialCache.Lease(
                         S3Responses.parseSession(response), SESSION_RENEWAL_DELAY, SESSION_LIFETIME))

@@ -3,11 +3,11 @@ package io.varve.storage.s3;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -15,6 +15,8 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.varve.storage.ObjectBody;
+import io.varve.storage.internal.BodySlicer;
 import java.io.IOException;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +33,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Channel channel;
     private final Deque<HttpConnection> idleConnections;
     private @Nullable HttpExchange exchange;
-    private ChannelFuture requestWritten;
+    private boolean isRequestWritten;
     private @Nullable S3Reply reply;
     private boolean isHeadRequest;
     private boolean keepAlive;
@@ -41,7 +43,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpConnection(Channel channel, Deque<HttpConnection> idleConnections) {
         this.channel = channel;
         this.idleConnections = idleConnections;
-        this.requestWritten = channel.newSucceededFuture();
     }
 
     void sendRequest(HttpExchange nextExchange) {
@@ -52,17 +53,41 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         exchange = nextExchange;
         nextExchange.getReply().whenComplete((result, failure) -> {
             if (failure != null) {
-                closeChannel();
+                resetChannel();
             }
         });
+        isRequestWritten = false;
         try {
-            FullHttpRequest request = nextExchange.createRequest();
-            isHeadRequest = request.method().equals(HttpMethod.HEAD);
-            requestWritten =
-                    channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+            SignedRequest request = nextExchange.createRequest();
+            isHeadRequest = request.head().method().equals(HttpMethod.HEAD);
+            channel.write(request.head(), channel.voidPromise());
+            writeNextSlice(nextExchange, request.body(), new BodySlicer(request.body()));
         } catch (RuntimeException e) {
             failConnection("cannot build the request", e);
         }
+    }
+
+    /** The next slice follows once the socket has accepted this one, so neither a copy nor TLS holds a whole body in direct memory. */
+    private void writeNextSlice(HttpExchange current, ObjectBody body, BodySlicer slicer) {
+        ByteBuf slice;
+        try {
+            slice = RequestContent.wrapNextSlice(body, slicer);
+        } catch (RuntimeException | Error e) {
+            failConnection("cannot send the body", e);
+            return;
+        }
+        current.recordProgress(slice.readableBytes());
+        channel.writeAndFlush(slicer.hasRemaining() ? new DefaultHttpContent(slice) : new DefaultLastHttpContent(slice))
+                .addListener(write -> {
+                    if (!write.isSuccess()) {
+                        failConnection("the connection failed", write.cause());
+                    } else if (!slicer.hasRemaining()) {
+                        isRequestWritten = true;
+                        current.recordProgress(0);
+                    } else if (!current.getReply().isDone()) {
+                        writeNextSlice(current, body, slicer);
+                    }
+                });
     }
 
     boolean isReusable(long nowNanos) {
@@ -83,6 +108,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    /** After an orderly close, the kernel would keep sending the bytes of the aborted request, and TLS would wait for them. */
+    private void resetChannel() {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.pipeline().firstContext().close();
+        }
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
         HttpExchange current = exchange;
@@ -97,7 +130,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             reply = new S3Reply(response.status().code(), response.headers(), allocateBody(response));
         }
         if (message instanceof HttpContent content && reply != null) {
-            current.extendTimeout(content.content().readableBytes());
+            current.recordProgress(content.content().readableBytes());
             reply.body().writeBytes(content.content());
             if (content instanceof LastHttpContent) {
                 completeExchange(current, reply);
@@ -126,7 +159,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             lease.recordReply();
         }
         // A server may refuse a write before it has read the body.
-        if (keepAlive && requestWritten.isSuccess() && channel.isActive()) {
+        if (!isRequestWritten) {
+            resetChannel();
+        } else if (keepAlive && channel.isActive()) {
             idleSinceNanos = System.nanoTime();
             reuseDelayNanos = completedReply.status() == 412 ? REUSE_DELAY_AFTER_412_NANOS : 0;
             if (lease == null || reuseDelayNanos > 0 || !lease.tryHold(this)) {
@@ -153,7 +188,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         exchange = null;
         reply = null;
         idleConnections.remove(this);
-        closeChannel();
+        resetChannel();
         if (failed != null) {
             failed.failRequest(message, cause);
         }

@@ -1,40 +1,45 @@
 package io.varve.storage.s3;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
+import io.varve.storage.internal.ProgressTimeout;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request, its reply and its timeout. The timeout methods run on the request's event loop. */
 final class HttpExchange {
-    private static final long TIMEOUT_NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) >> 20;
-
     private final URI url;
-    private final Supplier<FullHttpRequest> requestFactory;
+    private final Supplier<SignedRequest> requestFactory;
     private final EventLoop eventLoop;
     private final @Nullable ConnectionLease lease;
+    private final RequestContext context;
+    private final ProgressTimeout timeout;
     private final CompletableFuture<S3Reply> reply = new CompletableFuture<>();
-    private final long startNanos = System.nanoTime();
-    private long timeoutNanos;
 
     HttpExchange(
-            URI url, Supplier<FullHttpRequest> requestFactory, EventLoop eventLoop, @Nullable ConnectionLease lease) {
+            URI url,
+            Supplier<SignedRequest> requestFactory,
+            EventLoop eventLoop,
+            @Nullable ConnectionLease lease,
+            RequestContext context,
+            Duration timeout) {
         this.lease = lease;
         this.url = url;
         this.requestFactory = requestFactory;
         this.eventLoop = eventLoop;
+        this.context = context;
+        this.timeout = new ProgressTimeout(timeout, System::nanoTime);
     }
 
-    FullHttpRequest createRequest() {
-        FullHttpRequest request = requestFactory.get();
-        extendTimeout(request.content().readableBytes());
-        return request;
+    SignedRequest createRequest() {
+        return requestFactory.get();
     }
 
     @Nullable
@@ -46,20 +51,27 @@ final class HttpExchange {
         return reply;
     }
 
-    void startTimeout(Duration timeout) {
-        timeoutNanos = timeout.toNanos();
+    /** Makes the request fail when it times out or is cancelled. */
+    void startMonitoring() {
         checkTimeout();
+        context.addCancellationListener(() -> {
+            try {
+                eventLoop.execute(() -> failRequest("the request was cancelled", null));
+            } catch (RejectedExecutionException e) {
+                failRequest("the store is closed", e);
+            }
+        });
     }
 
-    /** Allows one more second for each MiB transferred. */
-    void extendTimeout(int byteCount) {
-        timeoutNanos += byteCount * TIMEOUT_NANOS_PER_BYTE;
+    void recordProgress(int byteCount) {
+        timeout.recordProgress();
+        context.recordTransfer(byteCount);
     }
 
     private void checkTimeout() {
-        long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+        long remainingNanos = timeout.getRemainingNanos();
         if (remainingNanos <= 0) {
-            failRequest("timed out after " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms", null);
+            failRequest(timeout.describeExpiry(), null);
             return;
         }
         Future<?> timer = eventLoop.schedule(this::checkTimeout, remainingNanos, TimeUnit.NANOSECONDS);

@@ -11,7 +11,7 @@ import java.util.concurrent.Executors;
  * What the servers of one store share, so that a process's threads and connections do not grow with their number. Closing one
  * {@link HttpTransport} stops the threads of all. See journal/full-load.md.
  *
- * @param connectionLimit for the puts to one server, and again for all other requests, so that a backlog of reads cannot delay the log
+ * @param connectionLimit for the small puts to one server, for the large ones, and for all other requests, so that no backlog delays the others
  */
 record HttpResources(EventLoopGroup eventLoops, ExecutorService workers, int connectionLimit) {
     private static final int MAX_THREAD_COUNT = 4;

@@ -9,13 +9,14 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.varve.storage.RequestContext;
 import io.varve.storage.internal.HttpsProxy;
+import io.varve.storage.internal.ProgressTimeout;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -59,7 +60,8 @@ final class HttpTransport implements AutoCloseable {
     private final ExecutorService workers;
     private final List<ConnectionPool> pools = new ArrayList<>();
     private final Set<HttpExchange> exchanges = ConcurrentHashMap.newKeySet();
-    private final RequestLimiter putLimiter;
+    private final RequestLimiter smallPutLimiter;
+    private final RequestLimiter largePutLimiter;
     private final RequestLimiter otherLimiter;
 
     HttpTransport(URI url, HttpResources resources, Duration requestTimeout) {
@@ -71,7 +73,8 @@ final class HttpTransport implements AutoCloseable {
         this.proxy = HttpsProxy.findProxy(url).orElse(null);
         this.eventLoops = resources.eventLoops();
         this.workers = resources.workers();
-        this.putLimiter = new RequestLimiter(resources.connectionLimit());
+        this.smallPutLimiter = new RequestLimiter(resources.connectionLimit());
+        this.largePutLimiter = new RequestLimiter(resources.connectionLimit());
         this.otherLimiter = new RequestLimiter(resources.connectionLimit());
         eventLoops.forEach(eventLoop -> pools.add(new ConnectionPool((SingleThreadEventLoop) eventLoop)));
     }
@@ -88,9 +91,13 @@ final class HttpTransport implements AutoCloseable {
 
     /** Sends the request that {@code requestFactory} builds on an event loop, which keeps signing off the caller's thread. */
     CompletableFuture<S3Reply> sendRequest(
-            RequestKind kind, @Nullable ConnectionLease lease, Supplier<FullHttpRequest> requestFactory) {
+            RequestKind kind,
+            @Nullable ConnectionLease lease,
+            RequestContext context,
+            Supplier<SignedRequest> requestFactory) {
         ConnectionPool pool = lease == null ? selectPool() : findPool(lease);
-        HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop, lease);
+        HttpExchange exchange = new HttpExchange(
+                url, requestFactory, pool.eventLoop, lease, context, requestTimeout.multipliedBy(kind.timeoutFactor));
         // An event loop accepts tasks until its shutdown has finished.
         if (eventLoops.isShuttingDown()) {
             exchange.failRequest("the store is closed", null);
@@ -105,13 +112,13 @@ final class HttpTransport implements AutoCloseable {
                 exchange.getReply().whenComplete((result, failure) -> exchanges.remove(exchange));
         try {
             pool.eventLoop.execute(() -> {
-                exchange.startTimeout(requestTimeout.multipliedBy(kind.timeoutFactor));
+                exchange.startMonitoring();
                 HttpConnection leased = lease == null ? null : lease.takeConnection();
                 if (leased != null) {
                     leased.sendRequest(exchange);
                     return;
                 }
-                (kind == RequestKind.PUT ? putLimiter : otherLimiter)
+                getLimiter(kind)
                         .submitRequest(
                                 exchange.getReply(), () -> pool.eventLoop.execute(() -> pool.startExchange(exchange)));
             });
@@ -119,6 +126,14 @@ final class HttpTransport implements AutoCloseable {
             exchange.failRequest("the store is closed", e);
         }
         return reply;
+    }
+
+    private RequestLimiter getLimiter(RequestKind kind) {
+        return switch (kind) {
+            case SMALL_PUT -> smallPutLimiter;
+            case LARGE_PUT -> largePutLimiter;
+            case LIST, OTHER -> otherLimiter;
+        };
     }
 
     /** Gives {@code requests} a lease, which ends with their result. */
@@ -233,6 +248,7 @@ final class HttpTransport implements AutoCloseable {
                     .group(eventLoop)
                     .channel(NioSocketChannel.class)
                     .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+                    .option(ChannelOption.SO_SNDBUF, ProgressTimeout.SEND_BUFFER_BYTES)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(requestTimeout.toMillis()))
                     .handler(new ChannelInitializer<Channel>() {
                         @Override

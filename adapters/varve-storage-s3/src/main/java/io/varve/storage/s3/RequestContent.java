@@ -5,19 +5,16 @@ import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.varve.storage.ObjectBody;
-import io.varve.storage.StorageException;
+import io.varve.storage.internal.BodySlicer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * An {@link ObjectBody} as direct memory, which a socket can send with a gathering write. It holds a reference to the body until Netty
+ * A slice of an {@link ObjectBody} as direct memory, which a socket can send with a gathering write. It holds a reference to the body until Netty
  * has sent or dropped its last byte, which can be later than the request's timeout or an early reply.
  */
 final class RequestContent extends CompositeByteBuf {
-    /** Netty's allocator does not pool buffers of several MiB. */
-    private static final int MAX_COPY_BYTES = 256 << 10;
-
     private final ObjectBody body;
 
     private RequestContent(ObjectBody body, List<ByteBuf> components) {
@@ -25,47 +22,42 @@ final class RequestContent extends CompositeByteBuf {
         this.body = body;
     }
 
-    /** Wraps the direct parts of {@code body}, and copies its heap parts. */
-    static ByteBuf wrapBody(ObjectBody body) {
-        if (body.getSize() == 0) {
+    /** Wraps the direct parts of the next slice of {@code body}, and copies its heap parts. */
+    static ByteBuf wrapNextSlice(ObjectBody body, BodySlicer slicer) {
+        if (!slicer.hasRemaining()) {
             return Unpooled.EMPTY_BUFFER;
         }
-        if (!body.tryRetain()) {
-            throw new StorageException("the body was released before the request was sent", null);
-        }
+        List<ByteBuffer> parts = slicer.retainNextSlice();
         List<ByteBuf> components = new ArrayList<>();
-        List<ByteBuffer> parts = body.getParts();
-        ByteBuf copy = Unpooled.EMPTY_BUFFER;
-        for (int index = 0; index < parts.size(); index++) {
-            ByteBuffer part = parts.get(index);
-            if (part.isDirect()) {
-                components.add(Unpooled.wrappedBuffer(part));
-                continue;
-            }
-            while (part.hasRemaining()) {
-                if (!copy.isWritable()) {
-                    int capacity = countNextCopyBytes(parts.subList(index, parts.size()));
-                    copy = PooledByteBufAllocator.DEFAULT.directBuffer(capacity, capacity);
-                    components.add(copy);
+        try {
+            ByteBuf copy = Unpooled.EMPTY_BUFFER;
+            for (int index = 0; index < parts.size(); index++) {
+                ByteBuffer part = parts.get(index);
+                if (part.isDirect()) {
+                    components.add(Unpooled.wrappedBuffer(part));
+                } else if (part.hasRemaining()) {
+                    if (!copy.isWritable()) {
+                        int capacity = countNextCopyBytes(parts.subList(index, parts.size()));
+                        copy = PooledByteBufAllocator.DEFAULT.directBuffer(capacity, capacity);
+                        components.add(copy);
+                    }
+                    copy.writeBytes(part);
                 }
-                int length = Math.min(part.remaining(), copy.writableBytes());
-                copy.writeBytes(part.slice(part.position(), length));
-                part.position(part.position() + length);
             }
+        } catch (RuntimeException | Error e) {
+            components.forEach(ByteBuf::release);
+            body.release();
+            throw e;
         }
         return new RequestContent(body, components);
     }
 
-    /** Returns the size of the heap parts that precede the first direct one, up to {@link #MAX_COPY_BYTES}. */
+    /** Returns the size of the heap parts that precede the first direct one. */
     private static int countNextCopyBytes(List<ByteBuffer> parts) {
-        int byteCount = 0;
-        for (ByteBuffer part : parts) {
-            if (part.isDirect() || byteCount >= MAX_COPY_BYTES) {
-                break;
-            }
-            byteCount += part.remaining();
-        }
-        return Math.min(byteCount, MAX_COPY_BYTES);
+        return parts.stream()
+                .takeWhile(part -> !part.isDirect())
+                .mapToInt(ByteBuffer::remaining)
+                .sum();
     }
 
     @Override

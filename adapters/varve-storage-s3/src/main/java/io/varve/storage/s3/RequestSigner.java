@@ -1,9 +1,9 @@
 package io.varve.storage.s3;
 
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -24,7 +24,7 @@ final class RequestSigner {
     }
 
     /** {@code isBucketSession} means that {@code credentials} came from CreateSession, whose token has its own header. */
-    FullHttpRequest signRequest(S3Requests.Unsigned unsigned, AwsCredentials credentials, boolean isBucketSession) {
+    SignedRequest signRequest(S3Requests.Unsigned unsigned, AwsCredentials credentials, boolean isBucketSession) {
         if (isBucketSession && credentials instanceof AwsSessionCredentials session) {
             unsigned.head().putHeader("x-amz-s3session-token", session.sessionToken());
             return signRequest(
@@ -40,17 +40,14 @@ final class RequestSigner {
                 .request();
         String target = signed.encodedPath()
                 + signed.encodedQueryParameters().map(query -> "?" + query).orElse("");
-        FullHttpRequest request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1,
-                HttpMethod.valueOf(signed.method().name()),
-                target,
-                RequestContent.wrapBody(unsigned.body()));
+        HttpRequest request = new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.valueOf(signed.method().name()), target);
         signed.forEachHeader((name, values) -> request.headers().add(name, values));
         if (signed.method() != SdkHttpMethod.GET && signed.method() != SdkHttpMethod.HEAD) {
             request.headers()
                     .setInt(HttpHeaderNames.CONTENT_LENGTH, unsigned.body().getSize());
         }
-        return request;
+        return new SignedRequest(request, unsigned.body());
     }
 
     private SdkHttpRequest addAddress(S3Requests.Unsigned unsigned) {

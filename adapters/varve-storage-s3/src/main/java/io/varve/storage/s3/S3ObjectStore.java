@@ -3,6 +3,7 @@ package io.varve.storage.s3;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.varve.storage.ByteRange;
+import io.varve.storage.CancellableStore;
 import io.varve.storage.ConnectionAffinity;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.FingerprintedStore;
@@ -11,6 +12,7 @@ import io.varve.storage.ListPage;
 import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectSummary;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreKeys;
@@ -31,7 +33,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 adapter for one endpoint. It sends each request once; retries are the caller's (R1). */
-final class S3ObjectStore implements InspectableStore, ConnectionAffinity, FingerprintedStore, TokenReader {
+final class S3ObjectStore
+        implements CancellableStore, InspectableStore, ConnectionAffinity, FingerprintedStore, TokenReader {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final S3Location location;
@@ -57,10 +60,12 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
         StoreKeys.checkKey(key);
         return describeFailure(
-                "get", key, fetchRange(key, range).thenApply(response -> S3Responses.parseGet(response, range)));
+                "get",
+                key,
+                fetchRange(key, range, context).thenApply(response -> S3Responses.parseGet(response, range)));
     }
 
     @Override
@@ -82,34 +87,33 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     }
 
     // Status 416 carries no token, so ask for the last byte instead. If there is none, the object is empty.
-    private CompletableFuture<S3Reply> fetchRange(String key, ByteRange range) {
-        return client.sendRequest(requests -> requests.createGet(key, range))
+    private CompletableFuture<S3Reply> fetchRange(String key, ByteRange range, RequestContext context) {
+        return client.sendRequest(RequestKind.OTHER, context, requests -> requests.createGet(key, range))
                 .thenCompose(response -> response.status() != RANGE_NOT_SATISFIABLE || range instanceof ByteRange.All
                         ? CompletableFuture.completedFuture(response)
                         : fetchRange(
-                                key, range instanceof ByteRange.Slice ? new ByteRange.Suffix(1) : ByteRange.all()));
+                                key,
+                                range instanceof ByteRange.Slice ? new ByteRange.Suffix(1) : ByteRange.all(),
+                                context));
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return putIfAbsent(key, ObjectBody.of(bytes));
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
-        return putObject(key, "If-None-Match", "*", body);
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return putObject(key, "If-None-Match", "*", body, context);
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return putObject(key, "If-Match", '"' + token + '"', ObjectBody.of(bytes));
+        return putObject(key, "If-Match", '"' + token + '"', ObjectBody.of(bytes), new RequestContext());
     }
 
     private CompletableFuture<WriteResult> putObject(
-            String key, String conditionHeader, String conditionValue, ObjectBody body) {
+            String key, String conditionHeader, String conditionValue, ObjectBody body, RequestContext context) {
         StoreKeys.checkKey(key);
-        Supplier<CompletableFuture<S3Reply>> put =
-                () -> client.sendPut(requests -> requests.createPut(key, conditionHeader, conditionValue, body));
+        Supplier<CompletableFuture<S3Reply>> put = () -> client.sendRequest(
+                RequestKind.classifyPut(body.getSize()),
+                context,
+                requests -> requests.createPut(key, conditionHeader, conditionValue, body));
         long delayNanos = pacer.getDelayNanos(key);
         CompletableFuture<S3Reply> reply = delayNanos == 0
                 ? put.get()
@@ -145,7 +149,10 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
         return describeFailure(
                 "list",
                 prefix,
-                client.sendList(requests -> requests.createList(prefix, continuation))
+                client.sendRequest(
+                                RequestKind.LIST,
+                                new RequestContext(),
+                                requests -> requests.createList(prefix, continuation))
                         .thenApplyAsync(
                                 response -> S3Responses.parseList(response, location.prefix()),
                                 client.getWorkerExecutor()));
@@ -188,13 +195,16 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
     }
 
     private CompletableFuture<Optional<Instant>> readDateHeader(String key, CharSequence header) {
-        return describeFailure("get", key, fetchRange(key, ByteRange.all()).thenApply(response -> {
-            if (S3Responses.parseGet(response, ByteRange.all()).isEmpty()) {
-                throw new StorageException("the object does not exist", null);
-            }
-            Date date = DateFormatter.parseHttpDate(response.headers().get(header, ""));
-            return Optional.ofNullable(date).map(Date::toInstant);
-        }));
+        return describeFailure(
+                "get",
+                key,
+                fetchRange(key, ByteRange.all(), new RequestContext()).thenApply(response -> {
+                    if (S3Responses.parseGet(response, ByteRange.all()).isEmpty()) {
+                        throw new StorageException("the object does not exist", null);
+                    }
+                    Date date = DateFormatter.parseHttpDate(response.headers().get(header, ""));
+                    return Optional.ofNullable(date).map(Date::toInstant);
+                }));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.varve.storage.s3;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStoreProvider;
 import io.varve.storage.PartitionedObjectStore;
+import io.varve.storage.internal.ProgressTimeout;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -10,8 +11,6 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /** Opens {@code s3://bucket/optional/prefix?endpoint=http://host:port,...&region=...}. */
 public final class S3ObjectStoreProvider implements ObjectStoreProvider {
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
-
     @Override
     public String getScheme() {
         return "s3";
@@ -21,7 +20,7 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
     @Override
     public ObjectStore open(URI uri) {
         S3Location location = S3Location.parseUri(uri);
-        ObjectStore store = open(location, S3Credentials.findCredentials(location), REQUEST_TIMEOUT);
+        ObjectStore store = open(location, S3Credentials.findCredentials(location), ProgressTimeout.DEFAULT_DURATION);
         // This refuses one server of a partitioned store, and applies R30.
         return location.endpoints().size() == 1 && !location.isManaged()
                 ? new PartitionedObjectStore(List.of(store))
@@ -30,10 +29,10 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
 
     /** Opens the store with static credentials. */
     public static ObjectStore open(URI uri, String accessKeyId, String secretAccessKey) {
-        return open(uri, accessKeyId, secretAccessKey, REQUEST_TIMEOUT);
+        return open(uri, accessKeyId, secretAccessKey, ProgressTimeout.DEFAULT_DURATION);
     }
 
-    /** Opens the store with static credentials. A request fails after {@code requestTimeout} plus 1 s per MiB. */
+    /** Opens the store with static credentials. A request fails after {@code requestTimeout} without progress. */
     public static ObjectStore open(URI uri, String accessKeyId, String secretAccessKey, Duration requestTimeout) {
         return open(
                 S3Location.parseUri(uri),

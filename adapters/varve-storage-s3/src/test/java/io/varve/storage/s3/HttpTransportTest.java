@@ -3,11 +3,14 @@ package io.varve.storage.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.varve.storage.ObjectBody;
+import io.varve.storage.RequestContext;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +28,10 @@ class HttpTransportTest {
                     .mapToObj(index -> transport.sendRequest(
                             RequestKind.OTHER,
                             null,
-                            () -> new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.HEAD, "/")))
+                            new RequestContext(),
+                            () -> new SignedRequest(
+                                    new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.HEAD, "/"),
+                                    ObjectBody.of(ByteBuffer.allocate(0)))))
                     .toList();
 
             assertThat(replies)

@@ -1,11 +1,13 @@
 package io.varve.storage.filesystem;
 
 import io.varve.storage.ByteRange;
+import io.varve.storage.CancellableStore;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ListPage;
-import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.ReplaceableStore;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
@@ -18,15 +20,17 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** A durable store in one directory of a local POSIX filesystem, which any number of processes may share. */
-public final class FilesystemObjectStore implements ObjectStore, FingerprintedStore, ReplaceableStore {
+public final class FilesystemObjectStore implements CancellableStore, FingerprintedStore, ReplaceableStore {
     private static final int THREAD_COUNT = 32;
     private static final int MAX_QUEUED_OPERATIONS = 16_384;
     private static final int TIMEOUT_SECONDS = 60;
@@ -58,24 +62,25 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
         StoreKeys.checkKey(key);
-        return submitOperation("get of " + key, () -> files.readObject(key, range));
+        return submitOperation("get of " + key, () -> files.readObject(key, range), context);
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return submitWrite(key, null, bytes.duplicate());
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return submitWrite(key, null, body, context);
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return submitWrite(key, token, bytes.duplicate());
+        return submitWrite(key, token, ObjectBody.of(bytes), new RequestContext());
     }
 
-    private CompletableFuture<WriteResult> submitWrite(String key, @Nullable String expectedToken, ByteBuffer bytes) {
+    private CompletableFuture<WriteResult> submitWrite(
+            String key, @Nullable String expectedToken, ObjectBody body, RequestContext context) {
         StoreKeys.checkKey(key);
-        return runOperation(() -> files.writeObject(key, expectedToken, bytes))
+        return runOperation(() -> files.writeObject(key, expectedToken, body), context)
                 .exceptionally(
                         failure -> describeFailure("write of " + key, failure).toWriteResult());
     }
@@ -117,7 +122,12 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
     }
 
     private <T> CompletableFuture<T> submitOperation(String description, Operation<T> operation) {
-        return runOperation(operation).exceptionally(failure -> {
+        return submitOperation(description, operation, new RequestContext());
+    }
+
+    private <T> CompletableFuture<T> submitOperation(
+            String description, Operation<T> operation, RequestContext context) {
+        return runOperation(operation, context).exceptionally(failure -> {
             throw describeFailure(description, failure);
         });
     }
@@ -129,18 +139,25 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
         return new StorageException("Filesystem " + description + " failed: " + failure, failure, reason, 0);
     }
 
-    private <T> CompletableFuture<T> runOperation(Operation<T> operation) {
+    /** Cancellation ends only an operation that is still queued. */
+    private <T> CompletableFuture<T> runOperation(Operation<T> operation, RequestContext context) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        Runnable task = () -> {
+            try {
+                // The first check protects another store at this path, and the second one validates the result.
+                identity.verifyRoot();
+                T value = operation.run();
+                identity.verifyRoot();
+                result.complete(value);
+            } catch (IOException | RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        };
         try {
-            executor.execute(() -> {
-                try {
-                    // The first check protects another store at this path, and the second one validates the result.
-                    identity.verifyRoot();
-                    T value = operation.run();
-                    identity.verifyRoot();
-                    result.complete(value);
-                } catch (IOException | RuntimeException e) {
-                    result.completeExceptionally(e);
+            executor.execute(task);
+            context.addCancellationListener(() -> {
+                if (executor.remove(task)) {
+                    result.completeExceptionally(new CancellationException("the request was cancelled"));
                 }
             });
         } catch (RejectedExecutionException e) {
@@ -148,7 +165,13 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
                     executor.isShutdown() ? "the store is closed" : MAX_QUEUED_OPERATIONS + " operations are queued",
                     e));
         }
-        return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        // Its retry replaces an operation that has timed out in the queue.
+        result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).whenComplete((value, failure) -> {
+            if (failure instanceof TimeoutException) {
+                executor.remove(task);
+            }
+        });
+        return result;
     }
 
     /** Waits up to 5 seconds for submitted operations, so that the caller can then remove the directory. */

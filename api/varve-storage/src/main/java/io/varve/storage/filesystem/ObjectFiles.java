@@ -2,8 +2,10 @@ package io.varve.storage.filesystem;
 
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
+import io.varve.storage.ObjectBody;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.BodySlicer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -74,7 +76,9 @@ final class ObjectFiles {
     private static byte[] readBytes(FileChannel channel, long offset, int length) throws IOException {
         byte[] bytes = new byte[length];
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        while (buffer.hasRemaining()) {
+        while (buffer.position() < length) {
+            // The JDK reads through a direct buffer of the same size, which each thread then keeps.
+            buffer.limit(buffer.position() + Math.min(length - buffer.position(), BodySlicer.MAX_SLICE_BYTES));
             if (channel.read(buffer, offset + buffer.position()) < 0) {
                 throw new EOFException("The file ends before offset " + (offset + length));
             }
@@ -83,9 +87,9 @@ final class ObjectFiles {
     }
 
     /** Writes the object if its token is {@code expectedToken}, or if it is absent and {@code expectedToken} is null. */
-    WriteResult writeObject(String key, @Nullable String expectedToken, ByteBuffer bytes) throws IOException {
+    WriteResult writeObject(String key, @Nullable String expectedToken, ObjectBody body) throws IOException {
         prepareRoot();
-        WriteResult result = storeFile(key, expectedToken, bytes);
+        WriteResult result = storeFile(key, expectedToken, body);
         identity.getWriteCounter().recordWrite();
         return result;
     }
@@ -93,12 +97,12 @@ final class ObjectFiles {
     private void prepareRoot() throws IOException {
         staging.prepareDirectory();
         if (!identity.hasId()) {
-            storeFile(RootIdentity.ID_FILE_NAME, null, ByteBuffer.allocate(0));
+            storeFile(RootIdentity.ID_FILE_NAME, null, ObjectBody.of(ByteBuffer.allocate(0)));
             identity.verifyRoot();
         }
     }
 
-    private WriteResult storeFile(String key, @Nullable String expectedToken, ByteBuffer bytes) throws IOException {
+    private WriteResult storeFile(String key, @Nullable String expectedToken, ObjectBody body) throws IOException {
         VersionToken token = expectedToken != null && VersionToken.isValid(expectedToken)
                 ? VersionToken.parseToken(expectedToken).generateSuccessor(random)
                 : VersionToken.generateToken(random);
@@ -106,10 +110,7 @@ final class ObjectFiles {
             Path temporary = staging.generateTemporaryPath();
             boolean applied;
             try {
-                writeFile(
-                        temporary,
-                        bytes.duplicate(),
-                        ByteBuffer.wrap(HexFormat.of().parseHex(token.toString())));
+                writeFile(temporary, body, ByteBuffer.wrap(HexFormat.of().parseHex(token.toString())));
                 applied = expectedToken == null
                         ? linkFile(temporary, key)
                         : swapFile(temporary, key, expectedToken, token);
@@ -124,12 +125,20 @@ final class ObjectFiles {
         }
     }
 
-    private static void writeFile(Path path, ByteBuffer bytes, ByteBuffer token) throws IOException {
+    private static void writeFile(Path path, ObjectBody body, ByteBuffer token) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            while (token.hasRemaining()) {
-                channel.write(new ByteBuffer[] {bytes, token});
+            // The JDK writes through a direct buffer of the same size, which each thread then keeps.
+            for (BodySlicer slicer = new BodySlicer(body); slicer.hasRemaining(); ) {
+                writeBytes(channel, slicer.copyNextSlice());
             }
+            writeBytes(channel, token);
             channel.force(true);
+        }
+    }
+
+    private static void writeBytes(FileChannel channel, ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            channel.write(bytes);
         }
     }
 

@@ -11,6 +11,8 @@ import io.varve.storage.ObjectStores;
 import io.varve.storage.StorageException;
 import io.varve.storage.WriteResult;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -171,5 +173,28 @@ class FilesystemObjectStoreTest {
     void prefixOfAnotherKeyIsAbsent() {
         createObject("backup/backup");
         assertThat(store.get("backup", ByteRange.all()).join()).isEmpty();
+    }
+
+    @Test
+    void largeObjectsLeaveNoLargeDirectBuffers(@TempDir Path storeDirectory) {
+        BufferPoolMXBean directPool = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .filter(pool -> pool.getName().equals("direct"))
+                .findFirst()
+                .orElseThrow();
+        ByteBuffer bytes = ByteBuffer.allocate(4 << 20).putLong((4 << 20) - Long.BYTES, 1);
+        try (FilesystemObjectStore largeStore = new FilesystemObjectStore(storeDirectory)) {
+            long initialBytes = directPool.getMemoryUsed();
+            // Each operation starts another thread.
+            for (int index = 0; index < 8; index++) {
+                largeStore.putIfAbsent("key" + index, bytes).join();
+                assertThat(largeStore
+                                .get("key" + index, ByteRange.all())
+                                .join()
+                                .orElseThrow()
+                                .bytes())
+                        .isEqualTo(bytes);
+            }
+            assertThat(directPool.getMemoryUsed() - initialBytes).isLessThan(16 << 20);
+        }
     }
 }

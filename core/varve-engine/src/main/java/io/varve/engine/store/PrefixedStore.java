@@ -1,11 +1,13 @@
 package io.varve.engine.store;
 
 import io.varve.storage.ByteRange;
+import io.varve.storage.CancellableStore;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectSummary;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -17,10 +19,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of {@code store} under {@code prefix}, as a store of their own. Closing it leaves {@code store} open. */
-public record PrefixedStore(ObjectStore store, String prefix) implements ObjectStore {
+public record PrefixedStore(ObjectStore store, String prefix) implements CancellableStore {
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        return store.get(prefix + key, range);
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
+        return store.get(prefix + key, range, context);
     }
 
     @Override
@@ -29,13 +31,8 @@ public record PrefixedStore(ObjectStore store, String prefix) implements ObjectS
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
-        return store.putIfAbsent(prefix + key, body);
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return store.putIfAbsent(prefix + key, bytes);
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return store.putIfAbsent(prefix + key, body, context);
     }
 
     @Override
@@ -63,6 +60,16 @@ public record PrefixedStore(ObjectStore store, String prefix) implements ObjectS
                                         failure -> removePrefix(failure.getKey()), Map.Entry::getValue)),
                         result.reason(),
                         result.httpStatus()));
+    }
+
+    @Override
+    public int getServerCount() {
+        return store.getServerCount();
+    }
+
+    @Override
+    public int getServerIndex(String key) {
+        return store.getServerIndex(prefix + key);
     }
 
     @Override

@@ -113,6 +113,12 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         completeOperation(token);
     }
 
+    /** A copy of a large body would only take bandwidth from the attempt that it repeats. */
+    @Override
+    boolean isHedged() {
+        return requestClass.priority() != Priority.BACKGROUND || body.getSize() < 16 << 10;
+    }
+
     @Override
     boolean hasExhaustedAttempts() {
         return false;

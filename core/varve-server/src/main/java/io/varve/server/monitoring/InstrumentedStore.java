@@ -12,12 +12,13 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.FingerprintedStore;
-import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectSummary;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
+import io.varve.storage.StoreDecorator;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -33,7 +34,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Measures every request to a store, including hedges and retries. */
-final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpener, FingerprintedStore {
+final class InstrumentedStore extends StoreDecorator implements ZoneOpener, FingerprintedStore {
     private enum Operation {
         GET,
         PUT,
@@ -111,8 +112,8 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        return measureRequest(Operation.GET, () -> store.get(key, range), result -> Optional.empty())
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
+        return measureRequest(Operation.GET, () -> store.get(key, range, context), result -> Optional.empty(), context)
                 .thenApply(result -> {
                     result.ifPresent(
                             object -> countBytes(Operation.GET, object.bytes().remaining()));
@@ -126,15 +127,11 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return putIfAbsent(key, ObjectBody.of(bytes));
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
         // Log segments and blocks are created. Heartbeats, which may succeed while those fail, are swapped.
         writeStall.recordAttempt();
-        CompletableFuture<WriteResult> write = measureWrite(body.getSize(), () -> store.putIfAbsent(key, body));
+        CompletableFuture<WriteResult> write =
+                measureWrite(body.getSize(), () -> store.putIfAbsent(key, body, context), context);
         write.thenAccept(result -> {
             if (!(result instanceof WriteResult.Unknown)) {
                 writeStall.recordConfirmation();
@@ -145,7 +142,7 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return measureWrite(bytes.remaining(), () -> store.compareAndSwap(key, token, bytes));
+        return measureWrite(bytes.remaining(), () -> store.compareAndSwap(key, token, bytes), new RequestContext());
     }
 
     @Override
@@ -167,14 +164,15 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
     }
 
     private CompletableFuture<WriteResult> measureWrite(
-            int byteCount, Supplier<CompletableFuture<WriteResult>> request) {
+            int byteCount, Supplier<CompletableFuture<WriteResult>> request, RequestContext context) {
         countBytes(Operation.PUT, byteCount);
         return measureRequest(
                 Operation.PUT,
                 request,
                 result -> result instanceof WriteResult.Unknown unknown
                         ? Optional.of(unknown.toException())
-                        : Optional.empty());
+                        : Optional.empty(),
+                context);
     }
 
     private void recordError(Operation operation, StorageException error) {
@@ -193,10 +191,21 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
             Operation operation,
             Supplier<CompletableFuture<T>> request,
             Function<T, Optional<StorageException>> errorFinder) {
+        return measureRequest(operation, request, errorFinder, new RequestContext());
+    }
+
+    private <T> CompletableFuture<T> measureRequest(
+            Operation operation,
+            Supplier<CompletableFuture<T>> request,
+            Function<T, Optional<StorageException>> errorFinder,
+            RequestContext context) {
         long startNanos = System.nanoTime();
         return request.get().whenComplete((result, error) -> {
             requireNonNull(durations.get(operation)).observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
             requestCounts.recordEvent();
+            if (context.isCancelled()) {
+                return;
+            }
             if (error == null) {
                 errorFinder.apply(result).ifPresent(failure -> recordError(operation, failure));
             } else if (Futures.unwrapCause(error) instanceof StorageException failure) {

@@ -6,11 +6,11 @@ import com.google.common.primitives.Ints;
 import io.varve.engine.store.ReorderingDetector;
 import io.varve.server.membership.ControlLoop;
 import io.varve.storage.ByteRange;
-import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
-import io.varve.storage.ObjectSummary;
+import io.varve.storage.RequestContext;
+import io.varve.storage.StoreDecorator;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -19,13 +19,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Measures a node's single store writes, and observes its failed requests, for its {@link NodeReporter}. */
-public final class TimedStore extends ForwardingObjectStore {
+public final class TimedStore extends StoreDecorator {
     /** A write of this size may take twice as long as an empty one. A node with large segments is not slow. */
     private static final long DOUBLING_BYTES = 1 << 20;
 
     private static final long BUSY_PERIOD_MILLIS = 2500;
 
-    private final ObjectStore store;
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
     private final ReorderingDetector reorderingDetector = new ReorderingDetector(0);
@@ -40,7 +39,6 @@ public final class TimedStore extends ForwardingObjectStore {
 
     public TimedStore(ObjectStore store, ControlLoop loop) {
         super(store);
-        this.store = store;
         this.loop = loop;
         keyMonitor = new UnreadableKeyMonitor(store, loop);
     }
@@ -90,52 +88,43 @@ public final class TimedStore extends ForwardingObjectStore {
     }
 
     @Override
-    public CompletableFuture<Optional<ObjectSummary>> head(String key) {
-        return store.head(key);
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body) {
-        return timeWrite(key, body.getSize(), store.putIfAbsent(key, body));
-    }
-
-    @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return timeWrite(key, bytes.remaining(), super.putIfAbsent(key, bytes));
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        return timeWrite(key, body.getSize(), super.putIfAbsent(key, body, context), context);
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return timeWrite(key, bytes.remaining(), super.compareAndSwap(key, token, bytes));
+        return timeWrite(key, bytes.remaining(), super.compareAndSwap(key, token, bytes), new RequestContext());
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        return observeRead(key, super.get(key, range));
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
+        return observeRead(key, super.get(key, range, context), context);
     }
 
     @Override
     public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
-        return observeRead(prefix, super.list(prefix, continuation));
+        return observeRead(prefix, super.list(prefix, continuation), new RequestContext());
     }
 
-    private <T> CompletableFuture<T> observeRead(String key, CompletableFuture<T> read) {
+    private <T> CompletableFuture<T> observeRead(String key, CompletableFuture<T> read, RequestContext context) {
         read.whenComplete((result, error) -> {
-            if (error != null) {
+            if (error != null && !context.isCancelled()) {
                 keyMonitor.recordFailure(key);
             }
         });
         return read;
     }
 
-    private CompletableFuture<WriteResult> timeWrite(String key, int byteCount, CompletableFuture<WriteResult> write) {
+    private CompletableFuture<WriteResult> timeWrite(
+            String key, int byteCount, CompletableFuture<WriteResult> write, RequestContext context) {
         long startMillis = loop.getUptimeMillis();
         linkMeter.recordStart(byteCount);
         write.whenComplete((result, error) ->
                 linkMeter.recordEnd(byteCount, startMillis, error == null && !(result instanceof WriteResult.Unknown)));
         write.thenAccept(result -> {
             addSample(startMillis, byteCount, result);
-            if (result instanceof WriteResult.Unknown) {
+            if (result instanceof WriteResult.Unknown && !context.isCancelled()) {
                 keyMonitor.recordWriteFailure(key);
             }
         });
