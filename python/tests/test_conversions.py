@@ -10,6 +10,7 @@ import uuid
 from decimal import Decimal
 from typing import Any
 
+import duckdb
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -157,10 +158,6 @@ def test_sql_never_truncates_nanoseconds(database: varve.Database, is_nested: bo
 @pytest.mark.parametrize(
     "value",
     [
-        "'12:00:00+02'::TIMETZ",
-        "{'a': ['101'::BIT]}",
-        "1::BIGNUM",
-        "~0::UHUGEINT",
         "[INTERVAL 9999999 HOUR]",
         "to_microseconds(-2305843009213693952)",
     ],
@@ -168,6 +165,17 @@ def test_sql_never_truncates_nanoseconds(database: varve.Database, is_nested: bo
 def test_sql_refuses_results_that_arrow_would_change(database: varve.Database, value: str) -> None:
     with pytest.raises((TypeError, ValueError), match="cast it to VARCHAR"):
         database.sql(f"SELECT {value}")
+
+
+def test_sql_returns_types_without_arrow_form_like_stored_columns(database: varve.Database) -> None:
+    values = (
+        "'12:00:00+02'::TIMETZ, {'a': ['101'::BIT]}, 1::BIGNUM, 5::UHUGEINT, MAP {1: [union_value(n := 2::BIGNUM)]}"
+    )
+    row = [column[0].as_py() for column in database.sql(f"SELECT {values}").to_arrow()]
+
+    assert row == ["12:00:00+02", {"a": ["101"]}, "1", 5, [(1, [{"varve_tag": 0, "n": "2"}])]]
+    with pytest.raises(duckdb.ConversionException):
+        database.sql("SELECT ~0::UHUGEINT")
 
 
 @pytest.mark.parametrize(("bound", "parameters"), [("3", []), ("?", [3])])

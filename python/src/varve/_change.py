@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import xxhash
 
-from varve._columns import TableState
+from varve._columns import ColumnBindings, TableState
 from varve._job import Job, is_unrecorded_conflict
 from varve._table_job import UNREACHABLE_VERSION, TableJob
 from varve.errors import IdentityReusedError, VarveError, VersionExpiredError, create_rejection
@@ -126,17 +126,26 @@ class Change(TableJob, abc.ABC):
 
 
 class SchemaChange(Change):
-    def __init__(self, job: Job, commit: Commit, change: ChangeSchema) -> None:
+    def __init__(self, job: Job, bindings: ColumnBindings, commit: Commit, change: ChangeSchema) -> None:
         kind = change.WhichOneof("change")
         value = list(change.sort_key.columns) if kind == "sort_key" else getattr(change, str(kind))
         super().__init__(job, commit, [kind, change.column, value])
+        self._bindings = bindings
         self._change = change
+        self._new_metadata = b""
 
     async def _prepare_commit(self, state: TableState, commit: Commit) -> Sequence[int]:
         self._check_table_exists(state)
+        if not self._change.added_type:
+            self._bindings.check_names([self._change.column, *self._change.sort_key.columns], state)
         self._change.table_metadata = state.metadata
         change = commit.changes[0]
         change.metadata = (await self._send_read(Request(change_schema=self._change))).changed_table.metadata
         change.expected_metadata = state.metadata
         change.metadata_required = True
+        self._new_metadata = change.metadata
         return [0]
+
+    async def _release_resources(self, is_applied: bool) -> None:
+        if is_applied and (self._change.added_type or self._change.new_name):
+            self._bindings.record_assigned_name(self._change.new_name or self._change.column, self._new_metadata)

@@ -9,7 +9,9 @@ import pyarrow as pa
 from varve._pages import BlockRead, iterate_blocks
 from varve._runner import Runner
 from varve._scan import TableReader
+from varve.errors import InvalidRequestError
 from varve.rows import Rows
+from varve.v1.failure_pb2 import INVALID_ARGUMENT, Failure
 from varve.v1.read_pb2 import GetSnapshot
 from varve.v1.rows_pb2 import BlockSelection, ChangedBlock, PlanChanges
 from varve.v1.service_pb2 import Request
@@ -36,6 +38,10 @@ async def read_changed_rows(
         changes.from_version = plan.last_version
     reader = TableReader(runner, database, changes.to_version, table)
     table_schema = await reader.get_schema()
+    for name in table_schema.names:
+        if name.lower() in (field.name for field in _CHANGE_FIELDS):
+            message = f"The table has a column '{name}', which is the name of a column of its changes; rename it"
+            raise InvalidRequestError(Failure(code=INVALID_ARGUMENT, message=message))
     delete_names = table_schema.names if delete_columns is None else _find_names(table_schema, delete_columns)
     schema = pa.schema([*_CHANGE_FIELDS, *table_schema])
     batches_by_run: dict[int, list[pa.RecordBatch]] = collections.defaultdict(list)

@@ -5,6 +5,7 @@ If another column takes the name, they fail, because only the caller knows which
 append began before or after the change, so no clock has to order the two.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from varve._arrow import read_column_ids
@@ -33,6 +34,7 @@ class ColumnBindings:
     def __init__(self, table: str) -> None:
         self._table = table
         self._bindings: dict[str, _Binding] = {}
+        self._assigned_ids: dict[str, bytes] = {}
 
     def are_bound(self, names: tuple[str, ...]) -> bool:
         return all(name.lower() in self._bindings for name in names)
@@ -40,6 +42,23 @@ class ColumnBindings:
     def map_names(self, names: tuple[str, ...], state: TableState) -> tuple[str, ...]:
         """Returns the names that the bound columns have in `state`, or raises `SchemaChangedError`."""
         return tuple(self._map_name(name, state) for name in names) if state.metadata else names
+
+    def list_renames(self, state: TableState) -> dict[str, str]:
+        """Returns the name in `state` of each bound column that has lost its name, by that name in lower case."""
+        ids = read_column_ids(state.metadata).by_lower_name
+        renames = {name: self._map_name(name, state) for name in self._bindings if name not in ids}
+        return {name: new_name for name, new_name in renames.items() if new_name != name}
+
+    def check_names(self, names: Iterable[str], state: TableState) -> None:
+        """Raises `SchemaChangedError` if another column took one of `names`, unless this handle gave it that name."""
+        ids = read_column_ids(state.metadata).by_lower_name
+        for name in names:
+            if self._assigned_ids.get(name.lower()) != ids.get(name.lower()):
+                self._map_name(name, state)
+
+    def record_assigned_name(self, name: str, metadata: bytes) -> None:
+        """Records that this handle added or renamed the column `name` of the schema `metadata`."""
+        self._assigned_ids[name.lower()] = read_column_ids(metadata).by_lower_name[name.lower()]
 
     def bind_names(self, names: tuple[str, ...], state: TableState) -> None:
         """Binds each name that `state` has. If the table is absent, each denotes the column that an append creates."""

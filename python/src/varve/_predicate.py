@@ -2,59 +2,103 @@
 
 import contextlib
 import functools
-from collections.abc import AsyncGenerator, Sequence
+import re
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from typing import Any
 
 import duckdb
 import pyarrow as pa
 
-from varve._duckdb import DuckDb, get_input_type, parse_query, plan_scans, quote_name
-from varve._runner import BlockingRunner, Runner, complete_coroutine
+from varve._duckdb import DuckDb, parse_query, quote_name
+from varve._optimizers import enable_optimizers, select_predicate_optimizers
+from varve._plan import plan_query
+from varve._runner import Runner
 from varve._scan import TableReader
+from varve._sql_types import format_decoder, get_input_type
 from varve._types import cast_columns
+
+_TIME_WITH_NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9]")
 
 
 class Predicate:
-    """It sees one row, with the types of `Snapshot.sql`. Its methods block, and it must be closed."""
+    """It sees one row, with the columns' SQL types. Its methods block, and it must be closed.
 
-    def __init__(self, reader: TableReader, text: str) -> None:
-        """`reader` must have a `BlockingRunner`, and afterwards skips rows that cannot match."""
+    DuckDB's optimizer takes no part in its result, nor in its plan. Both come from one DuckDB transaction, and so have
+    one `now()`.
+    """
+
+    def __init__(self, table: str, schema: pa.Schema, text: str, renames: Mapping[str, str]) -> None:
+        """`renames` has the names in `schema` of the columns that `text` may call by a former name, in lower case."""
         self._database = DuckDb.open()
-        self._table = reader.table
+        self._table = table
         self._text = text
         try:
-            self.columns = self._plan_scan(reader)
+            self._prepare_statements(schema, renames)
         except BaseException:
             self.close()
             raise
 
     def match_rows(self, batch: pa.RecordBatch) -> pa.Array:
         """Returns a boolean for each row of `batch`, which has at least the predicate's `columns`."""
-        rows = self._database.connection.from_arrow(cast_columns(batch.select(self.columns), get_input_type))
-        matches = rows.set_alias(self._table).select(f"CASE WHEN ({self._text}\n) THEN true ELSE false END")
+        rows = self._decode_rows(batch.select(self.columns)).select(self._aliases).set_alias(self._table)
+        matches = rows.select(f"CASE WHEN ({self._text}\n) THEN true ELSE false END")
         return matches.to_arrow_table().column(0).combine_chunks()
 
     def close(self) -> None:
         self._database.close()
 
-    def _plan_scan(self, reader: TableReader) -> list[str]:
+    def _decode_rows(self, rows: pa.Table | pa.RecordBatch) -> duckdb.DuckDBPyRelation:
+        return self._database.connection.from_arrow(cast_columns(rows, get_input_type)).select(self._decoders)
+
+    def _prepare_statements(self, schema: pa.Schema, renames: Mapping[str, str]) -> None:
         connection = self._database.connection
-        schema = complete_coroutine(reader.get_schema())
         # Without parentheses, a predicate cannot close those of the other queries.
         nodes = parse_query(connection, f"SELECT 1 WHERE {self._text}")
         if any(node.get("class") in ("SUBQUERY", "STAR", "POSITIONAL_REFERENCE") for node in nodes):
             raise duckdb.BinderException("The filter has a subquery, COLUMNS or *; expected columns by their names")
-        names = {name.lower() for node in nodes if node.get("class") == "COLUMN_REF" for name in node["column_names"]}
-        reads_whole_row = any(
-            [name.lower() for name in node.get("column_names", ())] == [self._table.lower()] for node in nodes
+        columns_by_name = _find_columns(nodes, self._table, schema.names, renames)
+        self.names = tuple(columns_by_name)
+        """The names by which the predicate reads columns."""
+        self.columns = list(dict.fromkeys(columns_by_name.values()))
+        fields = list(map(schema.field, self.columns))
+        _check_time_precision(self._text, fields)
+        self._decoders = ", ".join(
+            f"{format_decoder(connection, quote_name(field.name), field)} AS {quote_name(field.name)}"
+            for field in fields
         )
-        columns = [name for name in schema.names if reads_whole_row or name.lower() in names] or schema.names[:1]
-        no_rows = pa.table({name: pa.nulls(0, get_input_type(schema.field(name).type)) for name in columns})
-        connection.from_arrow(no_rows).create_view(self._table)
-        query = f"SELECT 1 FROM {quote_name(self._table)} WHERE ({self._text}\n)"
+        self._aliases = ", ".join(
+            f"{quote_name(column)} AS {quote_name(name)}" for name, column in columns_by_name.items()
+        )
+        no_rows = pa.table({field.name: pa.nulls(0, get_input_type(field.type)) for field in fields})
+        self._decode_rows(no_rows).create_view(self._table)
+        table = quote_name(self._table)
+        query = f"SELECT 1 FROM (SELECT {self._aliases} FROM {table}) AS {table} WHERE ({self._text}\n)"
         # Refuses aggregates and unknown columns, even if no block is read.
         connection.execute(f"DESCRIBE {query}")
-        plan_scans(connection, query, (), {self._table: reader})
-        return columns
+        self.plan = plan_query(connection, query, (), [self._table], optimizers=())
+        enable_optimizers(connection, select_predicate_optimizers(nodes))
+
+
+def _find_columns(
+    nodes: list[dict[str, Any]], table: str, columns: list[str], renames: Mapping[str, str]
+) -> dict[str, str]:
+    """Returns at least one of `columns`, and all that the syntax tree `nodes` may read, by their names in it."""
+    paths = [[name.lower() for name in node["column_names"]] for node in nodes if node.get("class") == "COLUMN_REF"]
+    # The parser takes the s of s.lower() for a schema.
+    functions = (node for node in nodes if node.get("class") == "FUNCTION")
+    paths += [[name.lower() for name in (node["catalog"], node["schema"]) if name] for node in functions]
+    names = {name for path in paths for name in path}
+    reads_whole_row = [table.lower()] in paths and table.lower() not in map(str.lower, columns)
+    found = {column: column for column in columns if reads_whole_row or column.lower() in names}
+    found |= {name: column for name, column in renames.items() if name in names}
+    return found or {columns[0]: columns[0]}
+
+
+def _check_time_precision(text: str, fields: list[pa.Field]) -> None:
+    """DuckDB would cut off the nanoseconds of a constant, and so select other rows than the command."""
+    for field in fields:
+        if str(pa.timestamp("ns", "UTC")) in str(field.type) and _TIME_WITH_NANOSECONDS.search(text):
+            raise ValueError(f"DuckDB compares column '{field.name}' in microseconds, but the filter has nanoseconds")
 
 
 async def scan_matching_rows(
@@ -62,10 +106,11 @@ async def scan_matching_rows(
 ) -> AsyncGenerator[pa.RecordBatch, None]:
     """Yields `columns` of the rows for which the predicate `text` is true."""
     names = (await reader.get_schema(columns)).names
-    planned_reader = reader.with_runner(BlockingRunner(runner.session))
-    with contextlib.closing(await runner.run_function(lambda: Predicate(planned_reader, text))) as predicate:
+    schema = await reader.get_schema()
+    with contextlib.closing(await runner.run_function(lambda: Predicate(reader.table, schema, text, {}))) as predicate:
+        await reader.apply_plan(*predicate.plan)
         scanned_names = list(dict.fromkeys([*names, *predicate.columns]))
-        async for batch in planned_reader.with_runner(runner).scan_columns(scanned_names):
+        async for batch in reader.scan_columns(scanned_names):
             matches = await runner.run_function(functools.partial(predicate.match_rows, batch))
             if matches.true_count:
                 yield batch.filter(matches).select(names)

@@ -1,10 +1,11 @@
 """Upserts, replaces and deletes rows. Nodes find the keys and copy the blocks, and DuckDB evaluates a predicate."""
 
 import asyncio
-import contextlib
 import itertools
+import threading
 from array import array
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,16 +17,19 @@ from varve._fingerprint import compute_fingerprint
 from varve._frames import Frame
 from varve._iterators import AsyncResultIterator, ResultIterator
 from varve._job import Job
-from varve._runner import BlockingRunner
+from varve._runner import BlockingRunner, complete_coroutine
 from varve._scan import TableReader
 from varve._session import Session
 from varve._table_job import add_staged_block
-from varve._threads import run_in_thread
+from varve._threads import run_in_thread, start_thread
 from varve.v1.commit_pb2 import Commit, NewBlock, RowMarks, RowMove, TableChange, TransactionHandle
 from varve.v1.prepare_pb2 import BlockRemoval, CopyRows, PlanUpsert, UpsertPlan
 from varve.v1.rows_pb2 import EncodeRows
 from varve.v1.service_pb2 import Request, Response
 from varve.v1.transaction_pb2 import Batch, StageBatch
+
+if TYPE_CHECKING:
+    from varve._predicate import Predicate
 
 _CONCURRENCY = 8
 _MAX_KEY_BYTES = 32 << 20
@@ -71,6 +75,9 @@ class Rewrite(Change):
         self._session = session
         self._bindings = bindings
         self._predicate = predicate
+        self._evaluation: tuple[TableState, Predicate] | None = None
+        """All attempts on one schema share the predicate, and so the `now()` of `_matches`."""
+        self._evaluation_lock = threading.Lock()
         self._is_released = False
         self._is_first_plan = True
         self._handle: TransactionHandle | None = None
@@ -134,6 +141,8 @@ class Rewrite(Change):
         await self._copy_blocks(state, removals)
         if rows is None and not removals:
             del commit.changes[:]
+            if not commit.offsets:
+                commit.ClearField("message")
             return [0]
         self._add_blocks(commit, removals)
         change.expected_metadata = state.metadata
@@ -144,6 +153,9 @@ class Rewrite(Change):
 
     async def _release_resources(self, is_applied: bool) -> None:
         self._is_released = True
+        if self._predicate is not None:
+            # The scan of a cancelled call may still use the predicate.
+            start_thread(self._close_predicate)
         if self._handle is not None and not is_applied:
             await self._abort_transaction(self._handle)
 
@@ -188,17 +200,37 @@ class Rewrite(Change):
         reader = TableReader(
             BlockingRunner(self._session), self._job.database, state.version, self._table, state.metadata
         )
-        names, removals, row_count = await run_in_thread(lambda: self._scan_matches(reader))
+        renames = self._bindings.list_renames(state)
+        names, removals, row_count = await run_in_thread(lambda: self._scan_matches(state, reader, renames))
         self._bindings.map_names(names, state)
         self._bindings.bind_names(names, state)
         return removals, row_count
 
-    def _scan_matches(self, reader: TableReader) -> tuple[tuple[str, ...], list[BlockRemoval], int]:
-        """Returns the predicate's columns, the blocks with a matching row, and the number of those rows."""
+    def _open_predicate(self, state: TableState, reader: TableReader, renames: Mapping[str, str]) -> "Predicate":
         # Workers that only append and upsert need not load DuckDB.
         from varve._predicate import Predicate
 
-        with contextlib.closing(Predicate(reader, str(self._predicate))) as predicate:
+        if self._is_released:
+            raise RuntimeError("The call has ended")
+        if self._evaluation is None or self._evaluation[0][1:] != state[1:]:
+            predicate = Predicate(self._table, complete_coroutine(reader.get_schema()), str(self._predicate), renames)
+            if self._evaluation is not None:
+                self._evaluation[1].close()
+            self._evaluation = state, predicate
+        return self._evaluation[1]
+
+    def _close_predicate(self) -> None:
+        with self._evaluation_lock:
+            if self._evaluation is not None:
+                self._evaluation[1].close()
+
+    def _scan_matches(
+        self, state: TableState, reader: TableReader, renames: Mapping[str, str]
+    ) -> tuple[tuple[str, ...], list[BlockRemoval], int]:
+        """Returns the predicate's column names, the blocks with a matching row, and the number of those rows."""
+        with self._evaluation_lock:
+            predicate = self._open_predicate(state, reader, renames)
+            complete_coroutine(reader.apply_plan(*predicate.plan))
             blocks = list(ResultIterator(AsyncResultIterator(reader.list_blocks())))
             unread = [block for block in blocks if (block.id, block.deletion_vector.version) not in self._matches]
             for block, batches in ResultIterator(AsyncResultIterator(reader.read_blocks(unread, predicate.columns))):
@@ -220,7 +252,7 @@ class Rewrite(Change):
                         uncompressed_size=block.uncompressed_size,
                     )
                 )
-        return tuple(predicate.columns), removals, row_count
+        return predicate.names, removals, row_count
 
     async def _copy_blocks(self, state: TableState, removals: list[BlockRemoval]) -> None:
         needed = {_identify_copy(removal): removal for removal in removals if removal.deleted_rows}

@@ -1,6 +1,5 @@
 """Reads a typed table, whose blocks nodes decode."""
 
-import copy
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 
 import pyarrow as pa
@@ -44,11 +43,6 @@ class TableReader:
         self._metadata = metadata
         self._filter: KeyFilter | None = None
         self._schema: pa.Schema | None = None
-
-    def with_runner(self, runner: Runner) -> "TableReader":
-        reader = copy.copy(self)
-        reader._runner = runner
-        return reader
 
     async def get_metadata(self) -> bytes:
         if self._metadata is None:

@@ -8,21 +8,21 @@ import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset
-from duckdb.sqltypes import DuckDBPyType
 
-from varve._duckdb import DuckDb, disable_try_cast_rewrite, get_input_type, parse_query, plan_scans, quote_name
+from varve._duckdb import DuckDb, parse_query, quote_name
 from varve._iterators import ResultIterator
+from varve._optimizers import QUERY_OPTIMIZERS, QUERY_PLAN_OPTIMIZERS, enable_optimizers
 from varve._packed import add_codes, get_compact_type, is_text_type
 from varve._parameters import check_parameter, convert_parameter
+from varve._plan import plan_query
 from varve._runner import complete_coroutine
 from varve._scan import TableReader
+from varve._sql_types import format_decoder, format_encoder, get_input_type, list_type_ids
 from varve._types import cast_columns
 
 # DuckDB scans the first column if it needs none. No real column has such a long name.
 _PLACEHOLDER = pa.field("_" * 256, pa.bool_())
-# DuckDB's Arrow export drops the zone, returns its internal bytes, or wraps around.
-_LOSSY_RESULT_TYPES = frozenset({"time with time zone", "bit", "bignum", "uhugeint"})
-# The export overflows from this hour on. The text of a value shows the hours of its intervals at any depth.
+# DuckDB's Arrow export overflows from this hour on. The text of a value shows the hours of its intervals at any depth.
 _INTERVAL_OVERFLOW_CHECK = (
     r"list_max(regexp_extract_all(#{position}::VARCHAR, '(\d+):\d\d:\d\d', 1)::DOUBLE[]) >= 2562047"
 )
@@ -58,6 +58,7 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
         names = [name for name in schema.names if name != _PLACEHOLDER.name]
         try:
             for batch in ResultIterator(self._reader.scan_columns(names, is_compact=True)):
+                batch = cast_columns(batch, _get_plain_scan_type)
                 # Only a batch that was not packed needs this.
                 for index, source_type in enumerate(batch.schema.types):
                     if is_text_type(source_type):
@@ -70,8 +71,12 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
             raise
 
 
+def _get_plain_scan_type(source: pa.DataType) -> pa.DataType:
+    return source if pa.types.is_dictionary(source) else get_input_type(source)
+
+
 def _get_scan_type(source: pa.DataType) -> pa.DataType:
-    return source if pa.types.is_dictionary(source) else get_compact_type(get_input_type(source))
+    return get_compact_type(_get_plain_scan_type(source))
 
 
 def _create_view(connection: duckdb.DuckDBPyConnection, name: str, dataset: _TableDataset) -> None:
@@ -80,8 +85,11 @@ def _create_view(connection: duckdb.DuckDBPyConnection, name: str, dataset: _Tab
     DuckDB passes on no predicate of two columns, and each column of the view also depends on the placeholder, which is
     null. A LIMIT would serve too, but would confine the query to one thread.
     """
-    columns = map(quote_name, dataset.schema.names[1:])
-    values = (f"CASE WHEN {_PLACEHOLDER.name} IS NULL THEN {column} END AS {column}" for column in columns)
+    values = []
+    for field in list(dataset.schema)[1:]:
+        column = quote_name(field.name)
+        value = format_decoder(connection, f"CASE WHEN {_PLACEHOLDER.name} IS NULL THEN {column} END", field)
+        values.append(f"{value} AS {column}")
     connection.from_arrow(dataset).select(", ".join(values)).create_view(name, replace=False)
 
 
@@ -119,8 +127,10 @@ class Query:
         for name, reader in readers.items():
             _create_view(connection, name, _TableDataset(reader, errors))
         if readers:
-            plan_scans(connection, self._text, self._parameters, readers)
-        disable_try_cast_rewrite(connection, nodes)
+            plan = plan_query(connection, self._text, self._parameters, readers, QUERY_PLAN_OPTIMIZERS)
+            enable_optimizers(connection, QUERY_OPTIMIZERS)
+            for reader in readers.values():
+                complete_coroutine(reader.apply_plan(*plan))
         try:
             return self._fetch_exact_result(connection)
         except (duckdb.Error, OSError):
@@ -130,29 +140,20 @@ class Query:
 
     def _fetch_exact_result(self, connection: duckdb.DuckDBPyConnection) -> pa.Table:
         description = connection.execute(self._text, self._parameters).description
-        overflow_checks = []
+        values, overflow_checks = [], []
         for position, (name, result_type, *_) in enumerate(description, 1):
-            type_names = _list_scalar_types(result_type)
-            if type_names & _LOSSY_RESULT_TYPES:
-                raise TypeError(f"Column '{name}' of type {result_type} has no exact Arrow form; cast it to VARCHAR")
-            if "interval" in type_names:
+            values.append(format_encoder(f"#{position}", result_type))
+            if "interval" in list_type_ids(result_type):
                 overflow_checks.append((name, _INTERVAL_OVERFLOW_CHECK.format(position=position)))
-        if not overflow_checks:
+        if not overflow_checks and all(value.startswith("#") for value in values):
             return connection.to_arrow_table()
-        # Only DuckDB sees the values before their export, so the query starts again with the checks as further columns.
+        # Only DuckDB sees the values before their export, so the query starts again with the conversions and checks.
         relation = connection.sql(self._text, params=self._parameters)
-        result = relation.select(", ".join(["*", *(check for _, check in overflow_checks)])).to_arrow_table()
+        result = relation.select(", ".join([*values, *(check for _, check in overflow_checks)])).to_arrow_table()
         for (name, _), has_overflow in zip(overflow_checks, result.columns[len(description) :], strict=True):
             if pc.any(has_overflow).as_py():
                 raise ValueError(f"Column '{name}' has an interval with over 292 years of hours; cast it to VARCHAR")
         return result.select(range(len(description))).rename_columns([name for name, *_ in description])
-
-
-def _list_scalar_types(result_type: DuckDBPyType) -> set[str]:
-    if result_type.id not in ("list", "array", "struct", "map", "union"):
-        return {result_type.id}
-    children = (child for _, child in result_type.children if isinstance(child, DuckDBPyType))
-    return {name for child in children for name in _list_scalar_types(child)}
 
 
 def _select_tables(nodes: list[dict[str, Any]], tables: list[str]) -> set[str]:

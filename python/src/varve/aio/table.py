@@ -129,7 +129,7 @@ class Table:
 
     async def _change_schema(self, change: ChangeSchema, options: WriteOptions) -> CommitResult:
         job, commit = self._create_job(options)
-        return await self._runner.run_mutation(job, SchemaChange(job, commit, change).commit_change)
+        return await self._runner.run_mutation(job, SchemaChange(job, self._bindings, commit, change).commit_change)
 
     async def _rewrite_rows(
         self,

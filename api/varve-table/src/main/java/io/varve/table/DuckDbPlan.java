@@ -17,14 +17,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a table that a query needs, in the plan that DuckDB's optimizer made for it. The optimizer has folded the
- * constants and has moved each predicate as near to its table as joins, views and common table expressions allow. Java calls
+ * Finds the rows of a table that a query needs, in the plan that DuckDB's optimizer made for it. The client has folded the
+ * constants, and the optimizer has moved each predicate as near to its table as joins, views and common table expressions allow. Java calls
  * this directly, and other clients through a node.
  *
  * <p>DuckDB passes no filters to a table function of its C API, and cannot serialize a plan that has one. So the query is planned
  * against a <em>stub</em>: an empty table whose first column's name identifies it, and whose other columns are the table's. The query sees a view of
  * those with the limit {@link #STUB_LIMIT}, which keeps filters out of the scan operator. The plan is the result of {@code
- * json_serialize_plan(query, optimize := true)} without the {@link #DISABLED_OPTIMIZERS}, in the time zone UTC and in the
+ * json_serialize_plan(query, optimize := true)} without the {@link #DISABLED_OPTIMIZERS} and the rewrites of expressions, in the time zone UTC and in the
  * transaction that then runs the query, because {@code now()} is folded too.
  *
  * <p>This reads the formats of DuckDB 1.5 and 2.0. Whatever it does not recognize selects all rows (journal/scan-filters.md).

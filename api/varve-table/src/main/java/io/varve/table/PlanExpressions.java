@@ -52,6 +52,9 @@ final class PlanExpressions {
 
     private static final BigDecimal MIN_NORMAL_FLOAT = new BigDecimal("2e-38");
 
+    private static final BigDecimal COMMON_ERA_START_SECONDS =
+            BigDecimal.valueOf(LocalDate.of(1, 1, 1).toEpochDay() * DAY_SECONDS);
+
     private PlanExpressions() {}
 
     /** An expression, and the operator whose output it refers to. For a column of the stub, that is its name and no operator. */
@@ -93,11 +96,22 @@ final class PlanExpressions {
                         .map(value -> translateBetween(first, value, value, input))
                         .toList());
             case "BOUND_FUNCTION" ->
-                List.of("prefix", "starts_with", "^@").contains(getFunctionName(predicate))
-                                && PlanValues.parseConstant(second, first) instanceof String prefix
-                        ? restrictValues(first, input, prefix, prefix + MAX_SUFFIX)
+                PlanValues.parseConstant(second, first) instanceof String pattern
+                        ? findPrefix(getFunctionName(predicate), pattern)
+                                .map(prefix -> restrictValues(first, input, prefix, prefix + MAX_SUFFIX))
+                                .orElse(ScanFilter.ALL_ROWS)
                         : ScanFilter.ALL_ROWS;
             default -> ScanFilter.ALL_ROWS;
+        };
+    }
+
+    /** Returns the prefix of every string for which {@code function} with the second argument {@code pattern} is true. */
+    private static Optional<String> findPrefix(String function, String pattern) {
+        return switch (function) {
+            case "prefix", "starts_with", "^@" -> Optional.of(pattern);
+            // LIKE without an ESCAPE clause.
+            case "~~" -> Optional.of(pattern.split("[%_]", 2)[0]).filter(prefix -> !prefix.isEmpty());
+            default -> Optional.empty();
         };
     }
 
@@ -194,7 +208,12 @@ final class PlanExpressions {
         }
         String name = getFunctionName(function);
         if (name.equals("year") && arguments.size() == 1 && PlanValues.getDomain(first) == Domain.TIME) {
-            return restrictValues(first, input, findYearStart(lower, 0), findYearStart(upper, 1));
+            return restrictYears(first, input, lower, upper);
+        }
+        if (List.of("date_part", "datepart").contains(name)
+                && first.at("/value/value").asText().equalsIgnoreCase("year")
+                && PlanValues.getDomain(second) == Domain.TIME) {
+            return restrictYears(second, input, lower, upper);
         }
         if (domain != Domain.TIME || arguments.size() != 2) {
             return ScanFilter.ALL_ROWS;
@@ -221,6 +240,15 @@ final class PlanExpressions {
                     first, input, addSeconds(lower, -seconds - error), addSeconds(upper, -seconds + error));
         }
         return ScanFilter.ALL_ROWS;
+    }
+
+    private static ScanFilter restrictYears(
+            JsonNode time, JsonNode input, @Nullable BigDecimal lower, @Nullable BigDecimal upper) {
+        ScanFilter years = restrictValues(time, input, findYearStart(lower, 0), findYearStart(upper, 1));
+        // With a time zone, the year counts within its era, so that of 44 BC is 44.
+        return PlanValues.getTypeName(time).matches("TIMESTAMP WITH TIME ZONE|TIMESTAMPTZ.*")
+                ? uniteFilters(List.of(years, restrictValues(time, input, null, COMMON_ERA_START_SECONDS)))
+                : years;
     }
 
     /** Replaces a reference by the expression or the column of the stub that it denotes, or by a missing node. */

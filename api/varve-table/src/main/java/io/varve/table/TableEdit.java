@@ -36,6 +36,7 @@ final class TableEdit {
     private final PendingBlocks blocks;
     private final List<TableWriter> writers = new ArrayList<>();
     private final List<RowFilter> filters = new ArrayList<>();
+    private final List<RowMatcher> evaluatingMatchers = new ArrayList<>();
     private final List<Column> usedColumns = new ArrayList<>();
     private ColumnBindings bindings = new ColumnBindings();
     private @Nullable UpsertKeys keys;
@@ -117,6 +118,24 @@ final class TableEdit {
         checkUnwritten();
         filters.add(filter);
         addUsedColumns(filter.schema());
+    }
+
+    /** Gives each filter one time until {@link #endEvaluation}, and the ranges that hold at that time. */
+    void beginEvaluation() {
+        filters.replaceAll(filter -> {
+            if (!(filter.matcher() instanceof RowMatcher matcher)) {
+                return filter;
+            }
+            List<ColumnRange> ranges = new ArrayList<>(matcher.beginEvaluation());
+            evaluatingMatchers.add(matcher);
+            ranges.addAll(filter.ranges());
+            return new RowFilter(filter.identity(), filter.schema(), ranges, matcher);
+        });
+    }
+
+    void endEvaluation() {
+        evaluatingMatchers.forEach(RowMatcher::endEvaluation);
+        evaluatingMatchers.clear();
     }
 
     void setBindings(ColumnBindings bindings) {

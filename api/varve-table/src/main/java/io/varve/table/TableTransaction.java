@@ -120,6 +120,8 @@ public final class TableTransaction implements AutoCloseable {
                 if (!repeatsTextEncodedAppend(e.getExistingCommit(), arguments)) {
                     throw e;
                 }
+            } finally {
+                edits.values().forEach(TableEdit::endEvaluation);
             }
             return RewriteResult.fromJob(job, snapshot == null ? 0 : snapshot.getVersion());
         });
@@ -247,6 +249,7 @@ public final class TableTransaction implements AutoCloseable {
 
     private Optional<CommitResult> retryOnConflict(WriteOptions options) {
         job.enableConflictRetries();
+        edits.values().forEach(TableEdit::beginEvaluation);
         boolean writesRows = edits.values().stream().anyMatch(TableEdit::writesRows);
         boolean selectsRows = edits.values().stream().anyMatch(TableEdit::selectsRows);
         boolean isDelete = selectsRows && !writesRows;

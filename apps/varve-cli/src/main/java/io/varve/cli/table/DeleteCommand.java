@@ -46,8 +46,8 @@ public final class DeleteCommand extends TableMutationCommand {
                                 (table, predicate) -> getTable(job)
                                         .deleteRows(
                                                 table.getSchema(),
-                                                predicate.getRanges(),
-                                                predicate::matchRows,
+                                                List.of(),
+                                                predicate,
                                                 createWriteOptions("Delete rows")))
                         .version());
         RewriteResult result = RewriteResult.fromJob(job, latestVersion);
@@ -65,9 +65,10 @@ public final class DeleteCommand extends TableMutationCommand {
 
     private static Fields countRows(TableSnapshot table, RowPredicate predicate) {
         long rowCount = 0;
-        for (RowBlock block : table.scanBlocks(predicate.getRanges())) {
-            rowCount += predicate.matchRows(block).cardinality();
+        for (RowBlock block : table.scanBlocks(predicate.beginEvaluation())) {
+            rowCount += predicate.apply(block).cardinality();
         }
+        predicate.endEvaluation();
         return new Fields()
                 .add("version", table.getVersion())
                 .add("dry_run", true)

@@ -1,6 +1,5 @@
 package io.varve.sql.internal.query;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,17 +29,19 @@ final class FilterFinder {
 
     private FilterFinder() {}
 
-    /** Returns the rows that {@code sql} needs of each of {@code views}, at the time of the session's transaction. */
-    static Map<String, ScanFilter> findFilters(SqlSession session, String sql, Collection<String> views) {
-        return findFilters(session, sql, views, Map.of());
-    }
-
-    /** Like {@link #findFilters(SqlSession, String, Collection)}. The results may read the keys of a join from {@code tables}, by view name. */
+    /**
+     * Returns the rows that {@code sql} needs of each of {@code views}, at the time of the session's transaction. The results may read
+     * the keys of a join from {@code tables}, by view name. It plans with {@code optimizers}, and the caller must then enable its own.
+     */
     static Map<String, ScanFilter> findFilters(
-            SqlSession session, String sql, Collection<String> views, Map<String, TableSnapshot> tables) {
+            SqlSession session,
+            String sql,
+            Collection<String> views,
+            Map<String, TableSnapshot> tables,
+            Set<String> optimizers) {
         Map<String, String> stubNames = new HashMap<>();
-        StringBuilder setup = new StringBuilder("SET disabled_optimizers = '" + DuckDbPlan.DISABLED_OPTIMIZERS + "';");
-        StringBuilder cleanup = new StringBuilder("RESET disabled_optimizers;");
+        StringBuilder setup = new StringBuilder();
+        StringBuilder cleanup = new StringBuilder();
         for (String view : views) {
             String stubName = "stub-" + UUID.randomUUID();
             stubNames.put(view, stubName);
@@ -52,12 +54,7 @@ final class FilterFinder {
             cleanup.append("DROP VIEW temp.main.%s; DROP TABLE temp.main.%s;".formatted(name, stub));
         }
         session.execute(setup.toString());
-        DuckDbPlan plan = session.query(
-                "SELECT json_serialize_plan(%s, optimize := true)::VARCHAR".formatted(SqlText.quoteString(sql)),
-                result -> {
-                    checkState(result.next(), "The planner returned no row");
-                    return new DuckDbPlan(result.getString(1));
-                });
+        DuckDbPlan plan = PlanSerializer.planQuery(session, sql, optimizers);
         session.execute(cleanup.toString());
         Map<String, Supplier<TableSnapshot>> tablesByStubName = new HashMap<>();
         tables.forEach((view, table) -> tablesByStubName.put(stubNames.get(view), () -> table));

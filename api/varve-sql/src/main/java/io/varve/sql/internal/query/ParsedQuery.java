@@ -8,6 +8,8 @@ import com.google.common.base.Ascii;
 import io.varve.table.TableException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** DuckDB's syntax tree of one read-only statement. */
@@ -43,6 +45,23 @@ final class ParsedQuery {
         return nodes.stream()
                 .flatMap(node -> node.at("/cte_map/map").valueStream())
                 .anyMatch(entry -> Ascii.equalsIgnoreCase(entry.path("key").asText(), name));
+    }
+
+    /** Returns all names and other strings of the tree, in lower case. */
+    Set<String> listLowerCaseStrings() {
+        return nodes.stream()
+                .flatMap(JsonNode::valueStream)
+                .flatMap(value -> value.isArray() ? value.valueStream() : Stream.of(value))
+                .filter(JsonNode::isTextual)
+                .map(value -> Ascii.toLowerCase(value.asText()))
+                .collect(Collectors.toSet());
+    }
+
+    int getMaxInListLength() {
+        return Stream.concat(findNodes("COMPARE_IN"), findNodes("COMPARE_NOT_IN"))
+                .mapToInt(node -> node.path("children").size() - 1)
+                .max()
+                .orElse(0);
     }
 
     boolean hasNode(String type) {

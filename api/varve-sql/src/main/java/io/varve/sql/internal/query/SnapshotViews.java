@@ -24,13 +24,15 @@ final class SnapshotViews {
     /** Leaves {@code session} in a transaction, in which the caller runs {@code sql} and no other query of the tables. */
     SnapshotViews(SqlSession session, Snapshot snapshot, String sql) {
         createViews(session, snapshot, new ParsedQuery(session, sql));
+        Optimizers.enableOnly(session, Optimizers.QUERY);
         if (!namedTables.isEmpty()) {
             session.beginTransaction(() -> {
                 earlierScannedBytes = getScannedBytes();
                 planners.clear();
-                FilterFinder.findFilters(session, sql, namedTables.keySet(), namedTables)
+                FilterFinder.findFilters(session, sql, namedTables.keySet(), namedTables, Optimizers.QUERY_PLAN)
                         .forEach((name, filter) ->
                                 planners.put(name, new ScanPlanner(requireNonNull(namedTables.get(name)), filter)));
+                Optimizers.enableOnly(session, Optimizers.QUERY);
             });
         }
     }

@@ -17,6 +17,7 @@ import io.varve.table.TableSnapshot;
 import io.varve.table.WriteOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -120,7 +121,8 @@ class BlockSkippingTest {
         for (String predicate : listPredicates(literals)) {
             String query = "SELECT id FROM t WHERE " + predicate;
             List<ColumnRange> ranges = FilterFinder.listRanges(
-                    FilterFinder.findFilters(session, query, List.of("t")).get("t"));
+                    FilterFinder.findFilters(session, query, List.of("t"), Map.of(), Optimizers.QUERY_PLAN)
+                            .get("t"));
             List<Long> scannedIds = Streams.stream(table.scanBlocks(ranges, List.of()))
                     .map(block -> block.getInfo().getId())
                     .toList();

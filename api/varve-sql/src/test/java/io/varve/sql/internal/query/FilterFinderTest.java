@@ -6,6 +6,7 @@ import io.varve.table.ColumnRange;
 import io.varve.table.ScanFilter;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +42,11 @@ class FilterFinderTest {
                 "FROM t WHERE id = 1 UNION ALL FROM t | \"\"",
                 "FROM t WHERE name BETWEEN 'a' AND 'd' COLLATE NOCASE | \"\"",
                 "FROM t WHERE 'b' BETWEEN name AND 'd' COLLATE NOCASE | \"\"",
+                "FROM t WHERE name LIKE 'ab_c%' OR name = 'b' | name ab b",
+                "FROM t WHERE day IN ('2024-01-02', DATE '2024-01-02' + 3) | day 2024-01-02T00:00:00Z 2024-01-05T00:00:00Z",
+                "FROM t WHERE ts + INTERVAL 1 DAY < '2024-01-02' | ts null 2024-01-01T00:00:02Z",
+                "FROM t WHERE extract(year FROM ts) >= 2024 | ts 2023-12-31T23:59:59Z null",
+                "FROM t WHERE id = 1 OR id = (5 * random())::BIGINT | \"\"",
                 "FROM t WHERE name::INTEGER = 5 | \"\"",
                 "WITH t AS (SELECT 1 AS id) FROM t WHERE id = 1 | \"\"",
                 "FROM t WHERE id = 1 USING SAMPLE 5 | \"\"",
@@ -83,6 +89,7 @@ class FilterFinderTest {
     }
 
     private ScanFilter findFilter(String query) {
-        return FilterFinder.findFilters(session, query, List.of("t")).get("t");
+        return FilterFinder.findFilters(session, query, List.of("t"), Map.of(), Optimizers.QUERY_PLAN)
+                .get("t");
     }
 }
