@@ -1,6 +1,7 @@
 """Values of every column type, and seeded predicates and queries on them."""
 
 import random
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 UNITS = ("hour", "day", "week", "month", "year")
@@ -10,7 +11,7 @@ class TypedColumn(NamedTuple):
     sql_type: str
     values: list[str]
     """The texts of eight values, in ascending order."""
-    operands: dict[str, list[str]]
+    operands: Mapping[str, Sequence[str]]
     """Expressions of the column X, each with constants to compare it with."""
 
 
@@ -20,7 +21,7 @@ def quote(text: str) -> str:
 
 NUMBERS = ["-1", "0", "2", "2.5", "50", "100", "127", "300", "1e3", "5000000000", "40 + 60"]
 NUMBER_OPERANDS = dict.fromkeys(["X", "TRY_CAST(X AS TINYINT)", "TRY(X::SMALLINT)", "X::DOUBLE"], NUMBERS)
-INTEGER_OPERANDS = NUMBER_OPERANDS | dict.fromkeys(["X // 2", "X % 3", "X::HUGEINT // 2 * 3 - 1"], NUMBERS[:3])
+INTEGER_OPERANDS = NUMBER_OPERANDS | dict.fromkeys(["X // 2", "X % 3", "X::HUGEINT // 4 * 3 - 1"], NUMBERS[:3])
 DAYS = ["1969-12-31", "2026-12-31", "2027-01-01", "2027-01-04", "2027-01-08", "2027-01-10", "2027-02-01"]
 TIMES = [
     "DATE '2027-01-04'",
@@ -30,7 +31,7 @@ TIMES = [
     "TIMESTAMP '2027-02-01' - INTERVAL 1 MONTH",
     "'1969-12-31'",
 ]
-TIME_OPERANDS = {
+TIME_OPERANDS: dict[str, Sequence[str]] = {
     **dict.fromkeys(["X", "X::DATE", "X + INTERVAL 1 DAY", *(f"date_trunc('{unit}', X)" for unit in UNITS)], TIMES),
     **dict.fromkeys(["year(X)", "extract(year FROM X)"], ("40", "44", "50", "2026", "2027")),
 }
@@ -38,33 +39,35 @@ TEXTS = ["", "10", "9", "B", "a", "a%b", "ab", "é"]
 
 
 def create_time_column(sql_type: str, first_value: str, time: str) -> TypedColumn:
-    operands = {operand: list(constants) for operand, constants in TIME_OPERANDS.items()}
-    return TypedColumn(sql_type, [first_value, *(day + time * (index % 2) for index, day in enumerate(DAYS))], operands)
+    values = [first_value, *(day + time * (index % 2) for index, day in enumerate(DAYS))]
+    return TypedColumn(sql_type, values, TIME_OPERANDS)
 
 
-def create_plain_column(sql_type: str, values: list[str], operands: dict[str, list[str]] | None = None) -> TypedColumn:
+def create_plain_column(
+    sql_type: str, values: list[str], operands: Mapping[str, Sequence[str]] | None = None
+) -> TypedColumn:
     return TypedColumn(sql_type, (values * 8)[:8], {"X": list(map(quote, values)), **(operands or {})})
 
 
 COLUMNS = {
     "flag": create_plain_column("BOOLEAN", ["false", "true"]),
-    "tiny": TypedColumn("TINYINT", "-128 -1 0 2 5 50 100 127".split(), INTEGER_OPERANDS),
-    "number": TypedColumn("INTEGER", "-70000 0 1 5 100 127 300 70000".split(), INTEGER_OPERANDS),
+    "tiny": TypedColumn("TINYINT", ["-128", "-1", "0", "2", "5", "50", "100", "127"], INTEGER_OPERANDS),
+    "number": TypedColumn("INTEGER", ["-70000", "0", "1", "5", "100", "127", "300", "70000"], INTEGER_OPERANDS),
     "big": TypedColumn("BIGINT", f"-1 0 2 5 100 300 5000000000 {2**63 - 1}".split(), INTEGER_OPERANDS),
     "unsigned": TypedColumn("UBIGINT", f"0 1 2 5 100 300 {2**63} {2**64 - 1}".split(), INTEGER_OPERANDS),
     "huge": TypedColumn("HUGEINT", f"-1 0 2 4 5 100 300 {2**127 - 1}".split(), INTEGER_OPERANDS),
     "uhuge": create_plain_column("UHUGEINT", f"0 2 4 5 9 10 100 {2**128 - 1}".split(), {"X // 2": ["2"]}),
     "bignum": create_plain_column("BIGNUM", f"-10 -9 0 9 10 50 100 {10**50}".split()),
-    "amount": TypedColumn("DECIMAL(12,2)", "-1.25 0 0.1 2 2.5 99.5 100 300".split(), NUMBER_OPERANDS),
-    "wide": TypedColumn("DECIMAL(38,18)", "-1.25 0 0.1 2 2.5 99.5 100 300".split(), NUMBER_OPERANDS),
-    "single": TypedColumn("FLOAT", "-inf -1 0 2.5 100 300 inf nan".split(), NUMBER_OPERANDS),
-    "score": TypedColumn("DOUBLE", "-inf -1 -0.0 2.5 100 300 inf nan".split(), NUMBER_OPERANDS),
+    "amount": TypedColumn("DECIMAL(12,2)", ["-1.25", "0", "0.1", "2", "2.5", "99.5", "100", "300"], NUMBER_OPERANDS),
+    "wide": TypedColumn("DECIMAL(38,18)", ["-1.25", "0", "0.1", "2", "2.5", "99.5", "100", "300"], NUMBER_OPERANDS),
+    "single": TypedColumn("FLOAT", ["-inf", "-1", "0", "2.5", "100", "300", "inf", "nan"], NUMBER_OPERANDS),
+    "score": TypedColumn("DOUBLE", ["-inf", "-1", "-0.0", "2.5", "100", "300", "inf", "nan"], NUMBER_OPERANDS),
     "label": create_plain_column(
         "VARCHAR",
         TEXTS,
         {
-            **dict.fromkeys(["X.lower()", "X COLLATE NOCASE"], list(map(quote, TEXTS))),
-            **dict.fromkeys(["X LIKE 'a%'", "X LIKE 'a_b'", "X LIKE '_'", "X LIKE 'a!%%' ESCAPE '!'"], ["true"]),
+            **dict.fromkeys(["X.lower()", "X COLLATE NOCASE"], tuple(map(quote, TEXTS))),
+            **dict.fromkeys(["X LIKE 'a%'", "X LIKE 'a_b'", "X LIKE '_'", "X LIKE 'a!%%' ESCAPE '!'"], ("true",)),
         },
     ),
     "bytes": create_plain_column("BLOB", ["", "A", "a", "ab"]),
@@ -97,6 +100,9 @@ COLUMNS = {
     "choice": TypedColumn("UNION(n INTEGER, t VARCHAR)", ["a", "b"] * 4, {"union_tag(X)": ["'t'"], "X.t": ["'a'"]}),
 }
 
+# DuckDB 1.5 fails on a range of nested values, and orders bit strings unlike DuckDB 2.0.
+UNORDERED_COLUMNS = {"bits", "numbers", "pair", "address"}
+
 # Each has the placeholders P and Q for predicates, and C for a column. All values of a result are integers.
 QUERY_TEMPLATES = [
     "SELECT id FROM t WHERE {P} ORDER BY {C} DESC NULLS LAST, id LIMIT 7",
@@ -126,17 +132,20 @@ def generate_comparison(generator: random.Random, column: str) -> str:
     operand = "(" + operand.replace("X", column) + ")"
     first, second = generator.choices(constants, k=2)
     long_list = ", ".join([first, *[second] * 100])
-    return generator.choice(
-        [
-            *(f"{operand} {operator} {first}" for operator in ("=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM")),
-            f"{first} < {operand}",
-            f"NOT ({operand} = {first})",
-            f"({operand} <> {first}) IS NULL",
-            f"{operand} BETWEEN {first} AND {second}",
-            f"{operand} {generator.choice(['IN', 'NOT IN'])} ({first}, {generator.choice([second, 'NULL'])})",
-            f"{operand} {generator.choice(['IN', 'NOT IN'])} ({long_list})",
-        ]
-    )
+    ranges = [
+        *(f"{operand} {operator} {first}" for operator in ("<", "<=", ">", ">=")),
+        f"{first} < {operand}",
+        f"{operand} BETWEEN {first} AND {second}",
+    ]
+    forms: list[str] = [
+        *(() if operand.strip("()") in UNORDERED_COLUMNS else ranges),
+        *(f"{operand} {operator} {first}" for operator in ("=", "<>", "IS DISTINCT FROM")),
+        f"NOT ({operand} = {first})",
+        f"({operand} <> {first}) IS NULL",
+        f"{operand} {generator.choice(['IN', 'NOT IN'])} ({first}, {generator.choice([second, 'NULL'])})",
+        f"{operand} {generator.choice(['IN', 'NOT IN'])} ({long_list})",
+    ]
+    return generator.choice(forms)
 
 
 def generate_predicate(generator: random.Random, column: str) -> str:
@@ -148,5 +157,6 @@ def generate_predicate(generator: random.Random, column: str) -> str:
 
 
 def generate_query(generator: random.Random, template: str) -> str:
-    first, second, column = generator.choices(list(COLUMNS), k=3)
+    first, second = generator.choices(list(COLUMNS), k=2)
+    column = generator.choice([name for name in COLUMNS if name != "bits"])
     return template.format(P=generate_predicate(generator, first), Q=generate_predicate(generator, second), C=column)

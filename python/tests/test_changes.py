@@ -1,6 +1,7 @@
 """Upserts, replacements, deletes, schema changes, history and tags."""
 
 import asyncio
+import contextlib
 import dataclasses
 import datetime as dt
 import os
@@ -352,3 +353,42 @@ def test_reads_changes_of_many_versions(database: varve.Database) -> None:
     changes = table.read_changes(0).to_arrow()
     assert changes["_version"].to_pylist() == list(range(2101, 4101))
     assert sorted(changes["id"].to_pylist()) == list(range(2000))
+
+
+def test_all_attempts_of_a_delete_have_one_time(database: varve.Database, monkeypatch: pytest.MonkeyPatch) -> None:
+    table = database.get_table("t")
+    table.append({"id": [1, 2], "expires": [dt.datetime(2000, 1, 1, tzinfo=dt.UTC)] * 2})
+
+    def conflict_with_delete() -> None:
+        table.append({"id": [3], "expires": [dt.datetime.now(dt.UTC)]})
+        table.delete("id = 1")
+
+    commits = run_before_commit(monkeypatch, conflict_with_delete)
+    assert table.delete("expires <= now()").deleted_row_count == 1
+    assert len(commits) == 2
+    assert database.sql("SELECT id FROM t").to_arrow().to_pydict() == {"id": [3]}
+
+
+def test_delete_of_no_row_with_a_message_makes_no_version(database: varve.Database) -> None:
+    version = database.get_table("t").append(create_rows([1], 0)).version
+    assert database.get_table("t").delete("id = 2", message="Purge").version == version
+    assert database.get_snapshot().version == version
+
+
+@pytest.mark.parametrize("name", ["_change", "_VERSION"])
+def test_refuses_changes_of_table_with_their_column_name(database: varve.Database, name: str) -> None:
+    database.get_table("t").append({name: ["insert"]})
+    with pytest.raises(varve.InvalidRequestError, match=f"column '{name}'"):
+        database.get_table("t").read_changes(0)
+
+
+def test_refuses_predicate_that_duckdb_would_evaluate_unlike_the_command(database: varve.Database) -> None:
+    table = database.get_table("t")
+    bits = pa.field("bits", pa.string(), metadata={"varve.type": "BIT"})
+    table.append(pa.table([[0], ["101"]], pa.schema([("time", pa.timestamp("ns", "UTC")), bits])))
+
+    for predicate in ("time = '1970-01-01 00:00:00.000000500Z'", "bits <= '1'", "least(bits, '1') = '101'"):
+        with contextlib.suppress(ValueError):
+            table.delete(predicate)
+        assert len(database.get_snapshot().read_table("t").to_arrow()) == 1, predicate
+    assert table.delete("time = '1970-01-01 00:00:00Z' AND bit_count(bits) > 1").deleted_row_count == 1

@@ -6,6 +6,7 @@ VARVE_SEED selects other statements, and VARVE_ROUND_COUNT more of them.
 import contextlib
 import os
 import random
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -52,19 +53,23 @@ class Engines:
         for _ in range(MAX_ATTEMPT_COUNT):
             statement = generate()
             with contextlib.suppress(duckdb.BinderException, duckdb.ConversionException):
-                self.reference.execute(query_format.format(statement)).fetchall()
+                self.run_reference_query(query_format.format(statement))
                 return statement
         raise AssertionError(f"DuckDB refused {MAX_ATTEMPT_COUNT} statements, such as {statement}")
 
+    def run_reference_query(self, query: str) -> list[tuple[Any, ...]]:
+        # The TRY of DuckDB 1.5 is wrong without the optimizer too.
+        return self.reference.execute(re.sub(r"TRY\((\w+)::(\w+)\)", r"TRY_CAST(\1 AS \2)", query)).fetchall()
+
     def check_query(self, query: str) -> None:
-        expected = Counter(self.reference.execute(query).fetchall())
+        expected = Counter(self.run_reference_query(query))
         python_rows = self.database.sql(query).to_arrow()
         assert Counter(zip(*(column.to_pylist() for column in python_rows), strict=True)) == expected, query
         assert Counter(self.java.run_query(query)) == expected, query
 
     def check_predicate(self, predicate: str) -> None:
         query = f"SELECT id FROM t WHERE {predicate}"
-        expected = {row_id for (row_id,) in self.reference.execute(query).fetchall()}
+        expected = {row_id for (row_id,) in self.run_reference_query(query)}
         self.check_query(query)
         assert self._read_ids(predicate) == expected, predicate
         assert self._find_deleted_ids(lambda: self.database.get_table("t").delete(predicate)) == expected, predicate
@@ -102,6 +107,7 @@ def engines(cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory) -> 
         "date_trunc('hour', day) < TIMESTAMP '2027-01-08 05:00:00'",
         "bignum < '50' AND huge // 2 = 2",
         "zoned < '11:00:00+00' AND label.lower() <> 'a' AND document.a = 1",
+        "id > 3 AND TRY(number::INTEGER) > 6",
         "year(instant) BETWEEN 40 AND 50",
     ],
 )
@@ -133,3 +139,12 @@ def test_query_returns_the_values_of_a_scan(engines: Engines) -> None:
     expected = engines.database.get_snapshot().read_table("t", filter=condition).to_arrow().sort_by("id")
     for name in set(COLUMNS) - {"token", "single", "score", "day", "stamp", "instant"}:
         assert result[name].to_pylist() == expected[name].to_pylist(), name
+
+
+def test_try_keeps_column_names_and_groups(engines: Engines) -> None:
+    query = "SELECT try(id // ?), count(*) AS n FROM t WHERE id > 3 AND try(ln(id - 5)) > 0 GROUP BY 1 ORDER BY 1;"
+
+    assert engines.database.sql(query, [12]).to_arrow().to_pydict() == {
+        "TRY((id // $1))": [0, 1],
+        "n": [5, 12],
+    }

@@ -212,3 +212,37 @@ def test_new_handle_refuses_name_that_was_renamed(
     schedule_changes("before_call", SWAP[:1])
     with pytest.raises(varve.InvalidRequestError, match="no column 'a'"):
         database.get_table("events").append({"a": [1]})
+
+
+def test_refuses_to_change_column_that_took_a_bound_name(
+    cluster: LocalCluster, database: varve.Database, table: varve.Table
+) -> None:
+    change_columns(cluster, database, SWAP)
+    changes: list[Callable[[], object]] = [
+        lambda: table.drop_column("A"),
+        lambda: table.rename_column("a", "d"),
+        lambda: table.widen_column("a", "HUGEINT"),
+        lambda: table.set_sort_key(["a"]),
+    ]
+    for change in changes:
+        with pytest.raises(varve.SchemaChangedError):
+            change()
+    assert database.sql("FROM events").to_arrow().to_pydict() == {"b": [1], "a": [2]}
+
+
+def test_changes_column_that_the_handle_itself_named(database: varve.Database, table: varve.Table) -> None:
+    table.rename_column("a", "c")
+    with pytest.raises(varve.InvalidRequestError):
+        table.drop_column("a")
+    table.rename_column("b", "a")
+    table.drop_column("a")
+    assert database.sql("FROM events").to_arrow().to_pydict() == {"c": [1]}
+
+
+def test_predicate_follows_rename(database: varve.Database, table: varve.Table) -> None:
+    table.append({"a": [5, 6], "b": [0, 0]})
+    database.get_table("events").rename_column("a", "c")
+
+    assert table.replace({"a": [7]}, where="A = 5").deleted_row_count == 1
+    assert table.delete("events.a = 6 AND c = 6").deleted_row_count == 1
+    assert sorted(map(str, read_first_column(database))) == ["1", "7"]

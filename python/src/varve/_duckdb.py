@@ -1,7 +1,9 @@
 """Starts DuckDB, and has it parse SQL."""
 
 import contextlib
+import itertools
 import json
+import re
 import tempfile
 import threading
 from concurrent.futures import Future
@@ -11,6 +13,9 @@ import duckdb
 
 from varve._optimizers import QUERY_OPTIMIZERS, enable_optimizers
 from varve._threads import start_thread
+
+IS_DUCKDB_1 = duckdb.__version__.startswith("1.")
+_TRY = re.compile(rb"try\b(?!\$)", re.IGNORECASE)
 
 
 class DuckDb:
@@ -76,3 +81,23 @@ def parse_query(connection: duckdb.DuckDBPyConnection, query: str) -> list[dict[
     if tree["error"] or len(tree["statements"]) != 1:
         raise duckdb.ParserException("The query is not one SELECT statement")
     return nodes
+
+
+def isolate_try_operators(sql: str, nodes: list[dict[str, Any]]) -> str:
+    """Puts each TRY of `sql`, whose syntax tree has `nodes`, into a lambda, which evaluates it on all of its input.
+
+    DuckDB 1.5 returns the values of other rows if a TRY runs on only some, as in a CASE or after an AND.
+    """
+    if not IS_DUCKDB_1 or not any(node.get("type") == "OPERATOR_TRY" for node in nodes):
+        return sql
+    text = sql.encode()
+    insertions = []
+    try_starts: list[int | None] = []
+    for previous, start in itertools.pairwise([len(text), *(start for start, _ in duckdb.tokenize(sql))]):
+        if text.startswith(b"(", start):
+            try_starts.append(previous if _TRY.match(text, previous) else None)
+        elif text.startswith(b")", start) and (try_start := try_starts.pop()) is not None:
+            insertions += [(try_start, b"list_extract(list_transform([0], lambda varve_try: "), (start + 1, b"), 1)")]
+    for position, inserted in sorted(insertions, reverse=True):
+        text = text[:position] + inserted + text[position:]
+    return text.decode()

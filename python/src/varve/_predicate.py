@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import json
 import re
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import Any
@@ -9,7 +10,7 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
-from varve._duckdb import DuckDb, parse_query, quote_name
+from varve._duckdb import IS_DUCKDB_1, DuckDb, isolate_try_operators, parse_query, quote_name
 from varve._optimizers import enable_optimizers, select_predicate_optimizers
 from varve._plan import plan_query
 from varve._runner import Runner
@@ -18,6 +19,8 @@ from varve._sql_types import format_decoder, get_input_type
 from varve._types import cast_columns
 
 _TIME_WITH_NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9]")
+_ORDERING_OPERATION = re.compile(r"COMPARE_(LESS|GREATER|BETWEEN)\w* |BOUND_FUNCTION (least|greatest|\w+_sort)")
+_BIT_TYPE = '"id": "BIT"'
 
 
 class Predicate:
@@ -41,8 +44,7 @@ class Predicate:
     def match_rows(self, batch: pa.RecordBatch) -> pa.Array:
         """Returns a boolean for each row of `batch`, which has at least the predicate's `columns`."""
         rows = self._decode_rows(batch.select(self.columns)).select(self._aliases).set_alias(self._table)
-        matches = rows.select(f"CASE WHEN ({self._text}\n) THEN true ELSE false END")
-        return matches.to_arrow_table().column(0).combine_chunks()
+        return rows.select(self._match_expression).to_arrow_table().column(0).combine_chunks()
 
     def close(self) -> None:
         self._database.close()
@@ -69,6 +71,7 @@ class Predicate:
         self._aliases = ", ".join(
             f"{quote_name(column)} AS {quote_name(name)}" for name, column in columns_by_name.items()
         )
+        self._match_expression = f"CASE WHEN ({isolate_try_operators(self._text, nodes)}\n) THEN true ELSE false END"
         no_rows = pa.table({field.name: pa.nulls(0, get_input_type(field.type)) for field in fields})
         self._decode_rows(no_rows).create_view(self._table)
         table = quote_name(self._table)
@@ -76,6 +79,7 @@ class Predicate:
         # Refuses aggregates and unknown columns, even if no block is read.
         connection.execute(f"DESCRIBE {query}")
         self.plan = plan_query(connection, query, (), [self._table], optimizers=())
+        _check_bit_order(self.plan.text)
         enable_optimizers(connection, select_predicate_optimizers(nodes))
 
 
@@ -99,6 +103,24 @@ def _check_time_precision(text: str, fields: list[pa.Field]) -> None:
     for field in fields:
         if str(pa.timestamp("ns", "UTC")) in str(field.type) and _TIME_WITH_NANOSECONDS.search(text):
             raise ValueError(f"DuckDB compares column '{field.name}' in microseconds, but the filter has nanoseconds")
+
+
+def _check_bit_order(plan: str) -> None:
+    """DuckDB 1.5 orders bit strings by their stored bytes, and the command by their bits."""
+
+    def check_node(node: dict[str, Any]) -> dict[str, Any]:
+        if _ORDERING_OPERATION.fullmatch(f"{node.get('type')} {node.get('name', '')}"):
+            operands = (node[key] for key in ("left", "input") if key in node)
+            types = (
+                operand.get("return_type") or operand["value"]["type"]
+                for operand in [*operands, *node.get("children", ())]
+            )
+            if any(_BIT_TYPE in json.dumps(sql_type) for sql_type in types):
+                raise ValueError("The filter compares the order of BIT values; cast them to VARCHAR")
+        return node
+
+    if '"BIT"' in plan and IS_DUCKDB_1:
+        json.loads(plan, object_hook=check_node)
 
 
 async def scan_matching_rows(

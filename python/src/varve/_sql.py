@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset
 
-from varve._duckdb import DuckDb, parse_query, quote_name
+from varve._duckdb import DuckDb, isolate_try_operators, parse_query, quote_name
 from varve._iterators import ResultIterator
 from varve._optimizers import QUERY_OPTIMIZERS, QUERY_PLAN_OPTIMIZERS, enable_optimizers
 from varve._packed import add_codes, get_compact_type, is_text_type
@@ -132,14 +132,20 @@ class Query:
             for reader in readers.values():
                 complete_coroutine(reader.apply_plan(*plan))
         try:
-            return self._fetch_exact_result(connection)
+            text = isolate_try_operators(self._text, nodes)
+            result = self._fetch_exact_result(connection, text)
+            if text == self._text:
+                return result
+            # A column without an alias is named after its expression.
+            columns = connection.execute(f"DESCRIBE {self._text}", self._parameters).fetchall()
+            return result.rename_columns([name for name, *_ in columns])
         except (duckdb.Error, OSError):
             if errors:
                 raise errors[0] from None
             raise
 
-    def _fetch_exact_result(self, connection: duckdb.DuckDBPyConnection) -> pa.Table:
-        description = connection.execute(self._text, self._parameters).description
+    def _fetch_exact_result(self, connection: duckdb.DuckDBPyConnection, text: str) -> pa.Table:
+        description = connection.execute(text, self._parameters).description
         values, overflow_checks = [], []
         for position, (name, result_type, *_) in enumerate(description, 1):
             values.append(format_encoder(f"#{position}", result_type))
@@ -148,7 +154,7 @@ class Query:
         if not overflow_checks and all(value.startswith("#") for value in values):
             return connection.to_arrow_table()
         # Only DuckDB sees the values before their export, so the query starts again with the conversions and checks.
-        relation = connection.sql(self._text, params=self._parameters)
+        relation = connection.sql(text, params=self._parameters)
         result = relation.select(", ".join([*values, *(check for _, check in overflow_checks)])).to_arrow_table()
         for (name, _), has_overflow in zip(overflow_checks, result.columns[len(description) :], strict=True):
             if pc.any(has_overflow).as_py():

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ final class ColumnBindings {
     @GuardedBy("this")
     private final Map<String, Binding> bindings = new HashMap<>();
 
+    @GuardedBy("this")
+    private final Map<String, String> assignedIds = new TreeMap<>(Column.NAME_ORDER);
+
     /**
      * Binds the names of {@code columns} that are not bound yet, and returns {@code latest} with each bound column under its bound name.
      *
@@ -45,8 +49,8 @@ final class ColumnBindings {
             Optional<String> columnId =
                     schema.getStoredColumns(name).stream().map(Column::name).findFirst();
             if (columnId.isPresent()) {
-                if (binding != null && !binding.columnId.equals(columnId.get()) && !isNewTable(binding, latest)) {
-                    throw new SchemaChangedException(latest.getName(), name);
+                if (binding != null) {
+                    checkBinding(name, binding, columnId.get(), latest);
                 }
                 confirmed.put(name, new Binding(columnId.get(), latest));
             } else if (binding != null && canFollowRename(name, binding, latest)) {
@@ -57,6 +61,27 @@ final class ColumnBindings {
         }
         bindings.putAll(confirmed);
         return formerNames.isEmpty() ? latest : latest.withNames(formerNames);
+    }
+
+    /** Throws {@link SchemaChangedException} if another column took one of {@code names}, unless this handle gave it that name. */
+    synchronized void checkNames(List<String> names, TableSnapshot latest) {
+        for (String name : names) {
+            latest.getSchema().findColumn(name).ifPresent(column -> {
+                String columnId = getColumnId(latest.getStoredSchema(), column.name());
+                if (!columnId.equals(assignedIds.get(name))) {
+                    bindings.forEach((boundName, binding) -> {
+                        if (Column.NAME_ORDER.compare(boundName, name) == 0) {
+                            checkBinding(boundName, binding, columnId, latest);
+                        }
+                    });
+                }
+            });
+        }
+    }
+
+    /** Records that this handle added or renamed the column {@code name} of {@code schema}. */
+    synchronized void recordAssignedName(String name, StoredSchema schema) {
+        assignedIds.put(name, getColumnId(schema, name));
     }
 
     /** Binds each name to the column that was created with it, as in a new table. */
@@ -79,6 +104,16 @@ final class ColumnBindings {
 
     synchronized boolean areBound(List<Column> columns) {
         return bindings.keySet().containsAll(columns.stream().map(Column::name).toList());
+    }
+
+    private static void checkBinding(String name, Binding binding, String columnId, TableSnapshot latest) {
+        if (!binding.columnId.equals(columnId) && !isNewTable(binding, latest)) {
+            throw new SchemaChangedException(latest.getName(), name);
+        }
+    }
+
+    private static String getColumnId(StoredSchema schema, String name) {
+        return schema.getStoredColumns(name).get(0).name();
     }
 
     /** A table never forgets a stored name, except by a restore. One that lacks the id has replaced the table of {@code binding}. */

@@ -234,7 +234,7 @@ public final class RowBlock {
 
     static TableException describeInvalidBlock(String table, BlockInfo block, RuntimeException cause) {
         return new TableException(
-                "Block %d of table '%s', added in version %d, is invalid: %s. Remove it with 'varve commit --remove %d' to read the table"
+                "Block %d of table '%s', added in version %d, is invalid: %s. If 'varve fsck' reports it too, 'varve commit --remove %d' deletes its rows and makes the table readable"
                         .formatted(block.getId(), table, block.getAddedVersion(), cause.getMessage(), block.getId()),
                 cause);
     }

@@ -10,6 +10,7 @@ import io.varve.protocol.RequestId;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Changes one typed table. It is thread-safe and holds no resources. {@link TableSnapshot} reads it. Each change is one
  * {@link Job}, and has its outcomes.
  *
- * <p>The handle binds a column name to its column when it first writes or selects rows by that name. Its later calls follow a rename of
- * that column. If another column takes the name, they throw {@link SchemaChangedException}, and only a new handle can use the name.
+ * <p>The handle binds a column name to its column when it first writes or selects rows by that name. Its later writes follow a rename of
+ * that column. If another column takes the name, they and its changes of the schema throw {@link SchemaChangedException}, and only a new handle can use the name.
  */
 public final class Table {
     public static final int MAX_MERGED_BLOCKS = 10_000;
@@ -65,13 +66,19 @@ public final class Table {
     /** Adds a last column, which is null in existing rows. It rewrites no block and disturbs no concurrent append. */
     public CommitResult addColumn(Column column, WriteOptions options) {
         return changeSchema(
-                List.of("add-column", name, describeColumn(column)), options, schema -> schema.addColumn(column));
+                List.of("add-column", name, describeColumn(column)),
+                List.of(),
+                column.name(),
+                options,
+                schema -> schema.addColumn(column));
     }
 
     /** Renames a column. It rewrites no block and disturbs no running append. */
     public CommitResult renameColumn(String oldName, String newName, WriteOptions options) {
         return changeSchema(
                 List.of("rename-column", name, oldName, newName),
+                List.of(oldName),
+                newName,
                 options,
                 schema -> schema.renameColumn(oldName, newName));
     }
@@ -80,13 +87,20 @@ public final class Table {
     public CommitResult widenColumn(String column, ColumnType type, WriteOptions options) {
         return changeSchema(
                 List.of("widen-column", name, column, type.name()),
+                List.of(column),
+                null,
                 options,
                 schema -> schema.widenColumn(column, type));
     }
 
     /** Removes a column from the schema. Its values stay in each block until a delete or a compaction rewrites that block. */
     public CommitResult dropColumn(String column, WriteOptions options) {
-        return changeSchema(List.of("drop-column", name, column), options, schema -> schema.dropColumn(column));
+        return changeSchema(
+                List.of("drop-column", name, column),
+                List.of(column),
+                null,
+                options,
+                schema -> schema.dropColumn(column));
     }
 
     /**
@@ -96,6 +110,8 @@ public final class Table {
     public CommitResult setSortKey(List<String> columns, WriteOptions options) {
         return changeSchema(
                 Stream.concat(Stream.of("set-sort-key", name), columns.stream()).toList(),
+                columns,
+                null,
                 options,
                 schema -> schema.withSortKey(columns));
     }
@@ -202,14 +218,27 @@ public final class Table {
         return new TableTransaction(job).useBindings(name, bindings);
     }
 
+    /** The change refers to the columns {@code usedNames}, and gives a column the {@code assignedName}. It follows no rename. */
     private CommitResult changeSchema(
-            List<String> arguments, WriteOptions options, UnaryOperator<StoredSchema> change) {
-        return commitOnce(arguments, options, commit -> {
+            List<String> arguments,
+            List<String> usedNames,
+            @Nullable String assignedName,
+            WriteOptions options,
+            UnaryOperator<StoredSchema> change) {
+        AtomicReference<@Nullable StoredSchema> changed = new AtomicReference<>();
+        CommitResult result = commitOnce(arguments, options, commit -> {
             TableSnapshot base = database.readLatestVersion(snapshot -> TableSnapshot.open(snapshot, name));
+            bindings.checkNames(usedNames, base);
+            StoredSchema schema = change.apply(base.getStoredSchema());
+            changed.set(schema);
             return commit.expectTableMetadata(name, base.getMetadata())
-                    .setRequiredTableMetadata(
-                            name, change.apply(base.getStoredSchema()).toMetadata());
+                    .setRequiredTableMetadata(name, schema.toMetadata());
         });
+        StoredSchema schema = changed.get();
+        if (assignedName != null && schema != null && !result.replayed()) {
+            bindings.recordAssignedName(assignedName, schema);
+        }
+        return result;
     }
 
     /** A key stores the digest of {@code arguments} forever, so their text must not change between releases. */

@@ -96,7 +96,16 @@ class InterruptedCommandTest extends TableCommandTestBase {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"kill $$", "exit 3", "false | cat", "false; true", "cat", "head -c 20000000 /dev/zero; false"})
+            strings = {
+                "kill $$",
+                "exit 3",
+                "false | cat",
+                "false; true",
+                "cat",
+                "head -c 20000000 /dev/zero; false",
+                "cat <(echo 2; false)",
+                "echo 2 > >(cat; sleep 0.2; false)"
+            })
     void failedProducerCommitsNothing(String ending) throws Exception {
         for (String command : List.of("commit %s --table=raw", "import %s events --format=csv")) {
             String arguments = command.replace("%s", database)
@@ -156,6 +165,15 @@ class InterruptedCommandTest extends TableCommandTestBase {
         Process rerun = startCommand(arguments + (command.startsWith("commit") ? "--add=" : "") + file);
         assertThat(rerun.waitFor()).isZero();
         assertThat(getLatestVersion()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"echo 2 > >(sleep 0.5; cat)", "{ sleep 0.5; echo 2; } &", "set +e; false; echo 2"})
+    void producerOutputEndsWithItsLastWriter(String ending) {
+        runJson("import", database, "events", "--format=csv", "--from-command=echo id; echo 1; " + ending)
+                .assertExitCode(0);
+
+        assertThat(queryRows("FROM events")).isEqualTo("[[1],[2]]");
     }
 
     @Test

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +77,19 @@ class UpsertCommandTest extends TableCommandTestBase {
         importRows("k,n\n%s,3\n".formatted(equalKey), "--upsert-key", "k").assertExitCode(0);
 
         assertThat(queryRows("SELECT list(n ORDER BY n) AS n FROM t")).contains("[2,3,4]");
+    }
+
+    @Test
+    void looksUpUpsertedRowWithValuesOfSeveralWords() throws IOException {
+        String header = "id,total,token,big\n";
+        IntFunction<String> formatRow = id -> "%s,%1$s.50,%s,%1$s\n".formatted(id, new UUID(id, id));
+        String rows = IntStream.range(0, 20_000).mapToObj(formatRow).collect(Collectors.joining());
+        importRows(header + rows, "--type=total=DECIMAL(12,2)", "--type=token=UUID", "--type=big=HUGEINT")
+                .assertExitCode(0);
+        importRows(header + formatRow.apply(5), "--upsert-key=id").assertExitCode(0);
+
+        assertThat(queryRows("SELECT total, token, big FROM t WHERE id = 5"))
+                .isEqualTo("[[5.50,'%s',5]]", new UUID(5, 5));
     }
 
     @Test

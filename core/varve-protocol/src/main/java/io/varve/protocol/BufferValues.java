@@ -25,7 +25,8 @@ public sealed interface BufferValues {
 
         /** Writes the values to the start of a little-endian {@code buffer}. */
         public void writeValues(ByteBuffer buffer) {
-            for (int index = 0; index < words.size(); index++) {
+            // Without values, the buffer ends before the position of the second word.
+            for (int index = 0; index < words.size() && words.get(index).length > 0; index++) {
                 IntegerCodec.writeValues(
                         words.get(index), buffer.position(index * Long.BYTES), Math.min(width, Long.BYTES), width);
             }

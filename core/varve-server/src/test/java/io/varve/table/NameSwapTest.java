@@ -100,6 +100,30 @@ class NameSwapTest extends TransactionTestBase {
         assertRefused(() -> writer.deleteRows(SCHEMA, List.of(), block -> new BitSet(), WriteOptions.DEFAULT));
     }
 
+    @Test
+    void refusesToChangeColumnThatTookABoundName() {
+        writeRows(Write.SMALL_APPEND);
+        swapColumns();
+
+        assertRefused(() -> writer.dropColumn("ID", WriteOptions.DEFAULT));
+        assertRefused(() -> writer.renameColumn("id", "key", WriteOptions.DEFAULT));
+        assertRefused(() -> writer.widenColumn("id", new ColumnType("HUGEINT"), WriteOptions.DEFAULT));
+        assertRefused(() -> writer.setSortKey(List.of("id"), WriteOptions.DEFAULT));
+    }
+
+    @Test
+    void changesColumnThatTheHandleItselfNamed() {
+        writeRows(Write.SMALL_APPEND);
+        writer.renameColumn("id", "old_id", WriteOptions.DEFAULT);
+        writer.renameColumn("value", "id", WriteOptions.DEFAULT);
+
+        writer.dropColumn("id", WriteOptions.DEFAULT);
+
+        assertThat(TableSnapshot.open(database.getSnapshot(), "t").getSchema().columns())
+                .extracting(Column::name)
+                .containsExactly("old_id");
+    }
+
     @ParameterizedTest
     @MethodSource("listWritesAndTimings")
     void followsTwoRenamesAndExpiry(Write write, Timing timing) {

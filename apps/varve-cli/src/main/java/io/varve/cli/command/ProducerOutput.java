@@ -10,13 +10,36 @@ import java.util.List;
 public final class ProducerOutput extends InputStream {
     public static final String OPTION = "--from-command";
 
+    private static final int SIGNAL_EXIT_CODE_BASE = 128;
+
+    /**
+     * Runs its first argument.
+     *
+     * <ul>
+     *   <li>Without errexit and pipefail, a failure in {@code dump | filter} or in {@code dump; dump} could exit with 0.
+     *   <li>A stdin that cannot be read fails a filter, which would pass on an incomplete pipe, or an empty input.
+     *   <li>The JDK closes stdout when bash exits, although a child such as {@code >(gunzip)} may still write. cat waits for all.
+     *   <li>bash discards the exit code of such a substitution, but runs the trap in it.
+     * </ul>
+     */
+    private static final String SCRIPT = """
+            set -o errexit -o pipefail -o errtrace
+            shopt -s inherit_errexit 2>/dev/null || true
+            exec 0>/dev/null
+            varve_exit_code=0
+            trap 'varve_exit_code=1' USR1
+            {
+                trap 'case $- in *e*) kill -s USR1 $$ 2>/dev/null ;; esac' ERR
+                eval "shift; $1"
+            } | command -p cat
+            exit "$varve_exit_code"
+            """;
+
     private final Process process;
 
     /** Starts {@code command}. */
     public ProducerOutput(String command) throws IOException {
-        // Without these options, a failure in "dump | filter" or in "dump; dump" could exit with 0.
-        // A stdin that cannot be read fails a filter, which would pass on an incomplete pipe, or an empty input.
-        process = new ProcessBuilder("bash", "-o", "errexit", "-o", "pipefail", "-c", "exec 0>/dev/null; " + command)
+        process = new ProcessBuilder("bash", "-c", SCRIPT, "bash", command)
                 .redirectError(Redirect.INHERIT)
                 .start();
     }
@@ -42,8 +65,9 @@ public final class ProducerOutput extends InputStream {
     private int checkEnd(int readResult) throws IOException {
         try {
             if (readResult < 0 && process.waitFor() != 0) {
-                throw new IllegalStateException(
-                        OPTION + " exited with " + process.exitValue() + ", so this run commits none of its output");
+                String cause = process.exitValue() > SIGNAL_EXIT_CODE_BASE ? ", as if interrupted by a signal" : "";
+                throw new IllegalStateException(OPTION + " exited with " + process.exitValue() + cause
+                        + ", so this run commits none of its output");
             }
             return readResult;
         } catch (InterruptedException e) {

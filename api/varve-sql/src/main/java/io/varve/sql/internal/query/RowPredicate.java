@@ -14,6 +14,7 @@ import io.varve.table.ScanFilter;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,12 +66,15 @@ public final class RowPredicate implements RowMatcher {
         readColumns = readsWholeRow || query.hasNode("POSITIONAL_REFERENCE")
                 ? schema.columns()
                 : selectNamedColumns(schema, query.listLowerCaseStrings());
-        String source = session.addSource(
+        session.execute("DROP VIEW " + name);
+        session.createView(
+                table,
                 new TableSchema(readColumns),
-                columns -> Iterators.singletonIterator(allocator -> shareCurrentRows(columns)));
+                columns -> currentRows == null
+                        ? Collections.emptyIterator()
+                        : Iterators.singletonIterator(allocator -> shareCurrentRows(columns)));
         // Without the alias, the predicate would be the column's name, and Arrow imports no name above 32 KiB.
-        matchQuery = "SELECT CASE WHEN (%s\n) THEN true ELSE false END AS is_match FROM (%s) AS %s"
-                .formatted(predicate, source, name);
+        matchQuery = "SELECT CASE WHEN (" + predicate + "\n) THEN true ELSE false END AS is_match FROM " + name;
         optimizers = Optimizers.selectForPredicate(query);
         Optimizers.enableOnly(session, optimizers);
     }
