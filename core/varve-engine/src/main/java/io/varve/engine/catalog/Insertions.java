@@ -51,19 +51,22 @@ final class Insertions {
                     "table '" + change.getTable() + "' may have received rows within the commit's bounds after version "
                             + change.getNoInsertion().getSinceVersion());
         }
-        if (change.hasInsertion()) {
-            InsertionEntry.Builder entry = InsertionEntry.newBuilder()
-                    .addAllBounds(Lists.transform(change.getInsertion().getBoundsList(), Insertions::toRecord));
+        InsertionEntry.Builder entry = InsertionEntry.newBuilder();
+        if (change.getTruncate() && change.getAddedBlocksCount() + change.getStagedBlockCount() > 0) {
+            // An overwrite replaces every row and can insert any, so it has no bounds.
+            entry.setHasSelection(database.hasFork());
+        } else if (change.hasInsertion()) {
+            entry.addAllBounds(Lists.transform(change.getInsertion().getBoundsList(), Insertions::toRecord));
             if (database.hasFork() && change.hasNoInsertion()) {
                 entry.setHasSelection(true)
                         .addAllSelection(
                                 Lists.transform(change.getNoInsertion().getBoundsList(), Insertions::toRecord));
             }
-            INSERTIONS.put(
-                    decision.getBatch(),
-                    VersionedEntries.encodeKey(tableKey, database.getVersion() + 1),
-                    entry.build());
+        } else {
+            return;
         }
+        INSERTIONS.put(
+                decision.getBatch(), VersionedEntries.encodeKey(tableKey, database.getVersion() + 1), entry.build());
     }
 
     private static InsertionEntry.Bounds toRecord(ColumnBounds bounds) {
