@@ -86,6 +86,20 @@ public final class BlockCodec {
         }
     }
 
+    /** Returns whether the headers describe exactly one zstd frame with {@code size} bytes of content. It decompresses nothing. */
+    public static boolean hasValidHeaders(ByteString frame, int size) {
+        if (frame.isEmpty() || SectionedFrame.isSectioned(frame)) {
+            return false;
+        }
+        ByteBuffer bytes = ByteStrings.viewAsArray(frame);
+        try {
+            return Zstd.findFrameCompressedSize(bytes.array(), bytes.arrayOffset(), bytes.limit()) == bytes.limit()
+                    && Zstd.getFrameContentSize(bytes.array(), bytes.arrayOffset(), bytes.limit()) == size;
+        } catch (ZstdException e) {
+            return false;
+        }
+    }
+
     private static NewBlock.Builder describeFrame(byte[] content, byte[] frame) {
         return NewBlock.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(frame))

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.ByteStrings;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.FailureCode;
@@ -78,7 +79,30 @@ class TrustedBlockTest {
 
     @Test
     void firstRequestOfTrustedCallerIsVerified() {
+        assertRefusedByVerification(commitBlock(TRUSTED, newInvalidBlock(100)));
+    }
+
+    @Test
+    void callerWithoutATokenIsNotTrusted() {
+        passInitialSample(Grant.UNRESTRICTED);
         assertRefusedByVerification(commitBlock(Grant.UNRESTRICTED, newInvalidBlock(100)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"truncated", "extended", "not zstd", "wrong size"})
+    void trustedFrameWithInvalidHeadersIsRefused(String defect) {
+        passInitialSample(TRUSTED);
+        NewBlock.Builder block = newValidBlock(100_000);
+        ByteString frame = block.getData();
+        switch (defect) {
+            case "truncated" -> block.setData(frame.substring(0, frame.size() - 1));
+            case "extended" -> block.setData(frame.concat(ByteString.copyFromUtf8("x")));
+            case "not zstd" -> block.setData(frame.substring(1));
+            default -> block.setUncompressedSize(99_999);
+        }
+        block.setDataChecksum(ByteStrings.computeChecksum(block.getData()));
+
+        assertThat(commitBlock(TRUSTED, block).getFailure().getCode()).isEqualTo(FailureCode.INVALID_ARGUMENT);
     }
 
     @Test
@@ -92,16 +116,16 @@ class TrustedBlockTest {
     @ParameterizedTest
     @ValueSource(ints = {100, 40_000})
     void failedSampleSuspendsTheTrustOfItsCaller(int size) {
+        Grant other = Grant.forAllDatabases("other", Permission.WRITE).withTrustedBlocks(true);
         passInitialSample(TRUSTED);
-        passInitialSample(Grant.UNRESTRICTED);
+        passInitialSample(other);
         for (int count = INITIAL_SAMPLE_COUNT + 1; count < SAMPLE_INTERVAL; count++) {
             assertThat(commitBlock(TRUSTED, newInvalidBlock(size)).hasReceipt()).isTrue();
         }
 
         assertRefusedByVerification(commitBlock(TRUSTED, newInvalidBlock(size)));
         assertThat(commitBlock(TRUSTED, newValidBlock(size)).hasReceipt()).isTrue();
-        assertThat(commitBlock(Grant.UNRESTRICTED, newInvalidBlock(size)).hasReceipt())
-                .isTrue();
+        assertThat(commitBlock(other, newInvalidBlock(size)).hasReceipt()).isTrue();
         assertRefusedByVerification(commitBlock(TRUSTED, newInvalidBlock(size)));
     }
 

@@ -82,10 +82,7 @@ public record LocalSecrets(Path directory) {
     private void generateToken(Path file, Permission permission) throws IOException {
         Token token = Token.generate();
         SecretFiles.writeSecret(file, token.getSecret());
-        GrantsFile.addGrant(
-                getGrantsFile(),
-                token,
-                Grant.forAllDatabases(permission.toString(), permission).withTrustedBlocks(true));
+        GrantsFile.addGrant(getGrantsFile(), token, Grant.forAllDatabases(permission.toString(), permission));
     }
 
     // The JDK has no API that signs a certificate.

@@ -1,8 +1,8 @@
 package io.varve.server.routing;
 
+import io.varve.protocol.BlockCodec;
 import io.varve.protocol.ByteStrings;
 import io.varve.protocol.Requests;
-import io.varve.protocol.SectionedFrame;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
@@ -93,7 +93,7 @@ final class BlockTrust {
                 if (!block.hasDataChecksum()
                         || block.hasHead()
                         || block.hasUncompressedData()
-                        || SectionedFrame.isSectioned(block.getData())) {
+                        || !BlockCodec.hasValidHeaders(block.getData(), block.getUncompressedSize())) {
                     return false;
                 }
                 hasBlock = true;

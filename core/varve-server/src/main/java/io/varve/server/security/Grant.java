@@ -19,8 +19,7 @@ public record Grant(
         List<String> databasePrefixes,
         boolean trustsBlocks) {
     /** The rights of every caller of a node without authentication. */
-    public static final Grant UNRESTRICTED =
-            forAllDatabases("anonymous", Permission.NODE).withTrustedBlocks(true);
+    public static final Grant UNRESTRICTED = forAllDatabases("anonymous", Permission.NODE);
 
     /** The rights of the caller of a public HTTP route. */
     public static final Grant NONE = new Grant("anonymous", Permission.READ, List.of(), List.of());
