@@ -40,4 +40,4 @@ two loses a version that an acknowledged hold names.
 The deadline is on the shard clock, like a lease. That clock never runs faster than real time, so neither a wrong time of day nor a failover ends a hold early. A maximum age is required,
 because a forgotten consumer would otherwise stop erasure forever.
 
-Deleting a hold names no observed state, unlike the removals of R19, because it removes no version. A delayed deletion can end a hold that was set again meanwhile. Its consumer may then get `version_expired`, but never a gap.
+Deleting a hold names no observed state, unlike the removals of R19, because it removes no version. A delayed deletion can end a hold that was set again meanwhile. Its consumer may then get `version_expired`, but never a gap. Release 0.6.0 [fixed that](bugs/bug-delayed-deletion-of-later-hold.md).

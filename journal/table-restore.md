@@ -30,4 +30,4 @@ decides for each offset that differs. The leader compares them in the decision, 
 A job is undone if the lineage of any table that it changed or dropped lacks its version, as after the truncation of one of its tables. A job that wrote a restored and another table is thus undone, keeps its rows in the other,
 and replays without adding either. To run it again would duplicate those rows, so its key stays used.
 
-A job that names no table is judged by the database's lineage: a commit of offsets alone, and a whole restore. A later table restore does not mark it undone.
+A job that names no table is judged by the database's lineage: a commit of offsets alone, and a whole restore. A later table restore [now counts too](bugs/bug-table-restore-missed-undone-jobs.md).

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import itertools
+import random
 from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
 from typing import Any
 
 import anyio
@@ -14,6 +16,7 @@ from scripted_node import ScriptedNode
 
 import varve
 from varve import aio
+from varve._job import Job
 from varve._router import Router
 from varve.v1.service_pb2 import Request
 
@@ -223,6 +226,72 @@ def test_outcome_is_exact_after_cancellation_at_any_request(
             return request_index
 
     assert asyncio.run(run_jobs()) >= 2
+
+
+@pytest.mark.parametrize("uses_timeout", [False, True])
+def test_upsert_that_is_cancelled_during_an_abort_sends_nothing_more(
+    cluster: LocalCluster, database: varve.Database, monkeypatch: pytest.MonkeyPatch, uses_timeout: bool
+) -> None:
+    """A schema change makes the upsert abort its transaction and start again."""
+    table, send_request = database.get_table("users"), Router.send_request
+    table.append({"id": [0], "photo": [b""]})
+    # These rows are too large for a commit without a transaction.
+    generator = random.Random(1)
+    frame = {"id": list(range(60)), "photo": [generator.randbytes(100_000) for _ in range(60)]}
+    operations: list[str | None] = []
+
+    async def run_upsert() -> None:
+        loop, client = asyncio.get_running_loop(), aio.connect(cluster.endpoints)
+
+        async def send_or_hang(router: Router, request: Request, *arguments: Any, **options: bool) -> Any:  # noqa: ANN401
+            if router is client._runner.session.router:
+                operations.append(request.WhichOneof("operation"))
+                if operations.count("commit") == 1 and request.HasField("commit"):
+                    await asyncio.to_thread(table.add_column, "note", "VARCHAR")
+                elif request.HasField("abort_transaction"):
+                    if uses_timeout:
+                        timeouts[-1].reschedule(0)
+                    else:
+                        loop.call_soon_threadsafe(task.cancel)
+                    await asyncio.sleep(600)
+            return await send_request(router, request, *arguments, **options)
+
+        def record_timeout(delay: float | None) -> asyncio.Timeout:
+            timeout = create_timeout(delay)
+            if delay is not None and delay > 1000:
+                timeouts.append(timeout)
+            return timeout
+
+        timeouts: list[asyncio.Timeout] = []
+        create_timeout = asyncio.timeout
+        monkeypatch.setattr(asyncio, "timeout", record_timeout)
+        monkeypatch.setattr(Router, "send_request", send_or_hang)
+        users = client.get_database(database.name).get_table("users")
+        task = asyncio.create_task(users.upsert(frame, ["id"], idempotency_key="job", timeout=3600))
+        with pytest.raises(varve.UncertainOutcomeError if uses_timeout else asyncio.CancelledError):
+            await task
+        await asyncio.wait_for(client.close(), 30)
+
+    asyncio.run(run_upsert())
+    assert operations.index("abort_transaction") == len(operations) - 1
+    assert database.get_snapshot().read_table("users").to_arrow().num_rows == 1
+
+
+def test_close_waits_for_pending_delete(
+    cluster: LocalCluster, database: varve.Database, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    database.get_table("users").append({"id": [1, 2]})
+    client, begin_run = aio.connect(cluster.endpoints), Job.begin_run
+    closures: list[Future[None]] = []
+
+    async def close_and_begin(job: Job) -> None:
+        closures.append(await asyncio.to_thread(client._runner.session.start_close))
+        await begin_run(job)
+
+    monkeypatch.setattr(Job, "begin_run", close_and_begin)
+    delete = client.get_database(database.name).get_table("users").delete("id = 1", idempotency_key="job")
+    assert asyncio.run(delete).deleted_row_count == 1
+    closures[0].result(60)
 
 
 def test_timeout_argument_raises_uncertain_outcome(node: ScriptedNode) -> None:

@@ -1,6 +1,7 @@
 """Nothing commits after the outcome "cancelled"."""
 
 import asyncio
+import pickle
 
 import pytest
 from local_cluster import LocalCluster
@@ -73,3 +74,37 @@ def test_drop_of_observed_version_spares_new_database(cluster: LocalCluster) -> 
             client.drop_database(name, observed_version=observed_version)
         assert client.drop_database(name, request_id=request_id).replayed
         assert client.drop_database(name, observed_version=new_version).version == new_version
+
+
+def test_request_id_of_unsent_keyed_call_neither_denies_nor_repeats_its_job(
+    database: varve.Database, node: ScriptedNode
+) -> None:
+    table = database.get_table("events")
+    version = table.append({"id": [1]}, idempotency_key="job").version
+    node.scripts["get_log_position"] = "SILENCE"
+    with varve.connect(node.address) as client, pytest.raises(varve.UncertainOutcomeError) as error:
+        client.get_database(database.name).new_commit(idempotency_key="job").commit(timeout=0.1)
+    request_id = pickle.loads(pickle.dumps(error.value)).request_id
+
+    commit = database.resolve(request_id=request_id).commit
+    assert commit is not None
+    assert commit.version == version
+    # As plain text, the id has lost its key.
+    with pytest.raises(varve.UncertainOutcomeError):
+        database.resolve(request_id=str(request_id))
+    with pytest.raises(varve.UncertainOutcomeError):
+        table.append({"id": [1]}, request_id=str(request_id))
+    assert table.append({"id": [1]}, request_id=request_id).replayed
+    assert database.get_snapshot().version == version
+
+
+def test_publication_and_hold_deletion_name_what_they_saw(node: ScriptedNode) -> None:
+    node.scripts.update(
+        get_snapshot="VERSION+17 VERSION+99", publish_branch="NOT_LEADER RECEIPT", delete_hold="NOT_LEADER RECEIPT"
+    )
+    with varve.connect(node.address) as client:
+        client.get_database("acme").publish_branch("fix")
+        client.get_database("acme").delete_hold("consumer")
+    assert [request.database for request in node.requests["get_snapshot"]] == ["acme\x1ffix"]
+    assert [request.publish_branch.observed_version for request in node.requests["publish_branch"]] == [17, 17]
+    assert [request.log_position for request in node.requests["delete_hold"]] == [17, 17]

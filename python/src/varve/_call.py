@@ -72,6 +72,10 @@ class CommitFuture(Call[CommitResult]):
         self._job = job
         self.idempotency_key = job.idempotency_key
 
+    def cancel(self) -> bool:
+        self._job.is_cancelled = True
+        return super().cancel()
+
     @property
     def request_id(self) -> str:
         return self._job.request_id

@@ -1,11 +1,13 @@
-"""Rule R19: a removal names the database or the tag that its caller saw."""
+"""Rule R19: a removal or a publication names the target that its caller saw."""
 
+from varve._branches import join_name
 from varve._job import Job
 from varve.errors import VersionConflictError, create_rejection
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
+from varve.v1.branch_pb2 import PublishBranch
 from varve.v1.commit_pb2 import DropDatabase
-from varve.v1.history_pb2 import DeleteTag
+from varve.v1.history_pb2 import DeleteHold, DeleteTag
 from varve.v1.read_pb2 import GetSnapshot
 from varve.v1.service_pb2 import Request
 
@@ -47,3 +49,18 @@ async def delete_tag_by_name(job: Job, name: str) -> CommitResult:
         message = f"Tag '{name}' did not exist during this call. The one that was created since is unchanged"
         failure = failures.Failure(code=failures.TAG_NOT_FOUND, outcome_class=failures.REFUSED, message=message)
         raise create_rejection(failure) from None
+
+
+async def delete_hold_by_name(job: Job, name: str) -> CommitResult:
+    """Keeps a hold that is set after this call has read the log position."""
+    await job.fetch_confirmed_position()
+    return await job.run_mutation(Request(delete_hold=DeleteHold(name=name)))
+
+
+async def publish_by_name(job: Job, publish: PublishBranch) -> CommitResult:
+    """Like `drop_by_name`, for the branch of `publish`."""
+    if not publish.HasField("branch_version"):
+        read = Request(database=join_name(job.database, publish.branch), get_snapshot=GetSnapshot())
+        head = await job.send_first_read(read, failures.DATABASE_NOT_FOUND)
+        publish.observed_version = _ABSENT_VERSION if head.HasField("failure") else head.snapshot.version
+    return await job.run_mutation(Request(publish_branch=publish))

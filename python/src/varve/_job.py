@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from varve._request_ids import generate_request_id
+from varve._request_ids import attach_key, generate_keyed_request_id, generate_request_id, select_key
 from varve._router import Router
 from varve.errors import (
     AlreadyCommittedError,
@@ -66,8 +66,9 @@ async def send_lookup(router: Router, keys: "KeyRegistry", request: Request) -> 
     if response.failure.outcome_class == failures.IDENTITY_REUSED:
         raise _create_reuse_error(response.failure)
     if response.HasField("failure"):
-        identity = request.request_id or None, request.idempotency_key or None
-        raise UncertainOutcomeError(response.failure, request.database, *identity)
+        key = request.idempotency_key or None
+        request_id = attach_key(request.request_id, key) if request.request_id else None
+        raise UncertainOutcomeError(response.failure, request.database, request_id, key)
     recorded = response.outcome.response
     return Outcome(
         OutcomeState(response.outcome.state),
@@ -130,11 +131,12 @@ class Job:
             raise ValueError("idempotency_key or request_id is empty; pass None for a call without one")
         if timeout is not None and not 0 < timeout < math.inf:
             raise ValueError(f"timeout is {timeout}; expected a positive number of seconds")
+        idempotency_key = select_key(idempotency_key, request_id)
         self.timeout = timeout
         self.router = router
         self.database = database
         self.idempotency_key = idempotency_key
-        self._request_id = request_id or generate_request_id()
+        self._request_id = request_id or (generate_keyed_request_id() if idempotency_key else generate_request_id())
         self._is_id_saved = request_id is not None
         self._key_state = None if idempotency_key is None else keys.register_call(database, idempotency_key)
         self.is_repeatable = idempotency_key is not None or self._is_id_saved
@@ -146,11 +148,18 @@ class Job:
         self._has_attempt = False
         self._has_uncertain_attempt = False
         self._has_unrecorded_attempt = False
+        self.is_cancelled = False
+        """Any thread may set it. The run then starts no request but the abort of its transaction."""
 
     @property
     def request_id(self) -> str:
         """A new id gains its cluster id once the client knows that. Both forms name the same mutation."""
-        return self._request_id if self._is_id_saved else self.router.binding.add_cluster_id(self._request_id)
+        request_id = self._request_id if self._is_id_saved else self.router.binding.add_cluster_id(self._request_id)
+        return attach_key(request_id, self.idempotency_key)
+
+    def check_cancellation(self) -> None:
+        if self.is_cancelled:
+            raise asyncio.CancelledError
 
     def get_remaining_seconds(self) -> float | None:
         return None if self.timeout is None else max(0, self._start_time + self.timeout - time.monotonic())
@@ -169,12 +178,17 @@ class Job:
 
     async def send_first_read(self, request: Request, *accepted_codes: int) -> Response:
         """Sends a read that precedes the first attempt. Any failure but `accepted_codes` ends the run."""
-        request.database = self.database
+        request.database = request.database or self.database
         response = await self._send_request(request)
         if response.HasField("failure") and response.failure.code not in accepted_codes:
             is_uncertain = self.is_repeatable and response.failure.outcome_class != failures.INVALID
             raise self._create_uncertain_error(response.failure) if is_uncertain else create_rejection(response.failure)
         return response
+
+    async def fetch_confirmed_position(self) -> None:
+        """Makes the attempts of a job without a key carry a position that follows every acknowledged mutation."""
+        response = await self.send_first_read(Request(get_log_position=GetLogPosition(confirmed=True)))
+        self._log_position = response.log_status.log_position
 
     async def _fetch_log_position(self) -> None:
         status = (await self.send_first_read(Request(get_log_position=GetLogPosition()))).log_status
@@ -203,6 +217,7 @@ class Job:
             raise outcome from error
 
     async def send_attempt(self, request: Request) -> Response:
+        self.check_cancellation()
         request.database = self.database
         request.request_id = self.request_id
         request.log_position = self._log_position
@@ -336,6 +351,7 @@ class Job:
         return self._create_uncertain_error(Failure(code=resolution.failure.code, message=message))
 
     async def _send_request(self, request: Request) -> Response:
+        self.check_cancellation()
         has_new_id = bool(request.request_id) and not (self._is_id_saved and request.request_id == self._request_id)
         response, _ = await self.router.send_request(request, self.router.compute_deadline(), has_new_id=has_new_id)
         self._keys.record_fence(request, response)

@@ -70,6 +70,7 @@ class Session:
         self._tasks: dict[Call[Any], asyncio.Task[None]] = {}
         self._pending_bytes = 0
         self._capacity: Future[None] | None = None
+        self._is_closing = False
         self._is_closed = False
         atexit.register(self._close_at_exit)
 
@@ -117,6 +118,9 @@ class Session:
     async def _finish_calls(self, closed: Future[None]) -> None:
         try:
             self._start_queued_calls()
+            self._is_closing = True
+            # A pending mutation can still start reads, as a delete does for its predicate.
+            await asyncio.gather(*(task for call, task in self._tasks.items() if isinstance(call, CommitFuture)))
             self._is_closed = True
             await asyncio.gather(*self._tasks.values())
             await self.router.close()
@@ -129,7 +133,7 @@ class Session:
         has_calls = bool(self._queued_calls)
         for _ in range(len(self._queued_calls)):
             call, byte_count = self._queued_calls.popleft()
-            if self._is_closed:
+            if self._is_closed or (self._is_closing and isinstance(call, CommitFuture)):
                 call.set_exception(RuntimeError("The client is closed"))
                 continue
             self._tasks[call] = self._loop.create_task(self._run_call(call, byte_count))

@@ -1,7 +1,6 @@
 """The requests that all mutations of a typed table share."""
 
 import asyncio
-import contextlib
 import sys
 
 import xxhash
@@ -44,8 +43,11 @@ class TableJob:
         )
         sent_abort = self._job.router.send_in_background(abort)
         if not isinstance(sys.exception(), asyncio.CancelledError):
-            with contextlib.suppress(asyncio.CancelledError):
+            try:
                 await asyncio.wait([sent_abort])
+            except asyncio.CancelledError:
+                # A run that has its result returns it. Any other ends at its next request.
+                self._job.is_cancelled = True
 
     async def _read_latest_table(self) -> TableState:
         snapshot = (await self._send_read(Request(get_snapshot=GetSnapshot()))).snapshot
@@ -67,6 +69,7 @@ class TableJob:
         return TableState(version, listing.block_page.table.metadata, listing.block_page.table_generation)
 
     async def _send_read(self, request: Request) -> Response:
+        self._job.check_cancellation()
         request.database = self._job.database
         return await self._job.router.send_read(request)
 

@@ -5,9 +5,10 @@ from datetime import UTC, datetime, timedelta
 
 from varve._append import MetadataCache
 from varve._branches import join_name
-from varve._drop import delete_tag_by_name, drop_by_name
+from varve._drop import delete_hold_by_name, delete_tag_by_name, drop_by_name, publish_by_name
 from varve._iterators import AsyncResultIterator
 from varve._job import Outcome, send_lookup
+from varve._request_ids import select_key
 from varve._runner import Runner
 from varve.aio.commit import CommitBuilder
 from varve.aio.snapshot import Snapshot, read_offset
@@ -15,7 +16,7 @@ from varve.aio.table import Table
 from varve.results import BranchInfo, CommitResult, HoldInfo, TagInfo, VersionInfo, convert_time
 from varve.rows import Rows
 from varve.v1.branch_pb2 import CreateBranch, ListBranches, PublishBranch
-from varve.v1.history_pb2 import CreateTag, DeleteHold, DeleteTag, ListHolds, ListTags, Restore, SetHold, TableRestore
+from varve.v1.history_pb2 import CreateTag, DeleteTag, ListHolds, ListTags, Restore, SetHold, TableRestore
 from varve.v1.read_pb2 import GetSnapshot, ListHistory
 from varve.v1.service_pb2 import GetOutcome, Request, Resolve
 
@@ -110,8 +111,7 @@ class Database:
     ) -> CommitResult:
         """An absent hold is no error."""
         job = self._runner.create_job(self.name, None, request_id, timeout)
-        request = Request(delete_hold=DeleteHold(name=name))
-        return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
+        return await self._runner.run_mutation(job, lambda: delete_hold_by_name(job, name))
 
     async def list_holds(self) -> list[HoldInfo]:
         page = (await self._runner.send_read(Request(database=self.name, list_holds=ListHolds()))).hold_page
@@ -169,7 +169,7 @@ class Database:
             raise ValueError(f"tables is {tables!r}; expected None, or a list of at least one name")
         job = self._runner.create_job(self.name, None, request_id, timeout)
         publish = PublishBranch(branch=name, tables=tables, branch_version=branch_version, message=message)
-        return await self._runner.run_mutation(job, lambda: job.run_mutation(Request(publish_branch=publish)))
+        return await self._runner.run_mutation(job, lambda: publish_by_name(job, publish))
 
     async def drop_branch(
         self, name: str, *, request_id: str | None = None, timeout: float | None = None
@@ -213,12 +213,14 @@ class Database:
 
     async def get_outcome(self, *, idempotency_key: str | None = None, request_id: str | None = None) -> Outcome:
         """Looks up the key if there is one, and otherwise the id."""
+        idempotency_key = select_key(idempotency_key, request_id)
         return await self._send_lookup(
             Request(idempotency_key=idempotency_key, request_id=request_id, get_outcome=GetOutcome())
         )
 
     async def resolve(self, *, idempotency_key: str | None = None, request_id: str | None = None) -> Outcome:
         """Returns the job's commit, or durably ensures that no earlier call of any process can apply."""
+        idempotency_key = select_key(idempotency_key, request_id)
         if idempotency_key is not None:
             self._runner.session.keys.supersede_calls(self.name, idempotency_key)
         return await self._send_lookup(

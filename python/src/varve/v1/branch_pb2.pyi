@@ -42,13 +42,15 @@ class BranchDescriptor(_message.Message):
     def __init__(self, name: _Optional[str] = ..., fork_version: _Optional[int] = ..., first_version: _Optional[int] = ..., latest_version: _Optional[int] = ..., create_time_ms: _Optional[int] = ..., remaining_ms: _Optional[int] = ..., stored_bytes: _Optional[int] = ...) -> None: ...
 
 class PublishBranch(_message.Message):
-    __slots__ = ("branch", "tables", "branch_version", "message")
+    __slots__ = ("branch", "tables", "branch_version", "message", "observed_version")
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     TABLES_FIELD_NUMBER: _ClassVar[int]
     BRANCH_VERSION_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    OBSERVED_VERSION_FIELD_NUMBER: _ClassVar[int]
     branch: str
     tables: _containers.RepeatedScalarFieldContainer[str]
     branch_version: int
     message: str
-    def __init__(self, branch: _Optional[str] = ..., tables: _Optional[_Iterable[str]] = ..., branch_version: _Optional[int] = ..., message: _Optional[str] = ...) -> None: ...
+    observed_version: int
+    def __init__(self, branch: _Optional[str] = ..., tables: _Optional[_Iterable[str]] = ..., branch_version: _Optional[int] = ..., message: _Optional[str] = ..., observed_version: _Optional[int] = ...) -> None: ...

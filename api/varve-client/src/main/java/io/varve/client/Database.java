@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.UnsignedInts;
@@ -35,8 +36,16 @@ public final class Database {
     private final String name;
     private final @Nullable Job job;
 
+    /** Whether this is a branch of a job's handle. That job would neither deduplicate nor report a mutation of the branch. */
+    private final boolean isBranchOfJob;
+
     /** If there is a {@code job}, the mutations of this handle are its attempts. */
     Database(Dispatcher dispatcher, String name, @Nullable Job job) {
+        this(dispatcher, name, job, /* isBranchOfJob= */ false);
+    }
+
+    private Database(Dispatcher dispatcher, String name, @Nullable Job job, boolean isBranchOfJob) {
+        this.isBranchOfJob = isBranchOfJob;
         this.job = job;
         this.dispatcher = dispatcher;
         this.name = name;
@@ -69,6 +78,7 @@ public final class Database {
     /** Like {@link #newJob(String, RequestId)}, for a run that began {@code age} ago, as at the start of its process. */
     public Job newJob(@Nullable String idempotencyKey, @Nullable RequestId requestId, Duration age) {
         checkArgument(!age.isNegative(), "age %s is negative", age);
+        checkMutable();
         return job != null
                 ? newJob(idempotencyKey, requestId)
                 : new Job(
@@ -346,9 +356,12 @@ public final class Database {
     /**
      * Returns a handle to a branch, and sends nothing. It works wherever that of a database does. Its {@link #getName} is the name
      * that {@link VarveClient} takes for the branch.
+     *
+     * <p>A {@link Job} belongs to one database or branch. So the branch of a handle from {@link Job#getDatabase} only reads, and throws
+     * {@link IllegalStateException} for a mutation.
      */
     public Database getBranch(String branch) {
-        return new Database(dispatcher, BranchNames.joinName(name, branch), null);
+        return new Database(dispatcher, BranchNames.joinName(name, branch), null, job != null);
     }
 
     /** Creates a branch with the content of the latest version, and copies no block. The result has its first version. */
@@ -495,6 +508,7 @@ public final class Database {
     }
 
     <T> Call<T> startMutation(Request.Builder request, Function<Response, T> decoder) {
+        checkMutable();
         Job owner = job;
         return owner == null || request.hasResolve()
                 ? dispatcher.startMutation(request.setDatabase(name), decoder)
@@ -508,7 +522,16 @@ public final class Database {
 
     /** Returns the origin of a run that begins now. */
     RunOrigin beginRun(@Nullable String idempotencyKey) {
+        checkMutable();
         return dispatcher.operations().beginRun(name, Strings.nullToEmpty(idempotencyKey));
+    }
+
+    private void checkMutable() {
+        checkState(
+                !isBranchOfJob,
+                "A job of database '%s' cannot change its branch '%s'; create the job with getBranch(branch).newJob(...)",
+                BranchNames.getDatabase(name),
+                BranchNames.getBranch(name));
     }
 
     boolean hasJob() {

@@ -62,7 +62,8 @@ public final class Job {
             RequestValidator.validateName("Idempotency key", idempotencyKey);
         }
         // A new id is issued at its first use, so that a long run does not outlast the ledger retention.
-        Supplier<RequestId> newId = Suppliers.memoize(dispatcher.operations()::generateRequestId);
+        Supplier<RequestId> newId =
+                Suppliers.memoize(() -> dispatcher.operations().generateRequestId(idempotencyKey != null));
         state = new JobState(
                 Objects.toString(idempotencyKey, ""),
                 savedId == null

@@ -23,6 +23,11 @@ public final class BranchNames {
         return database + SEPARATOR + branch;
     }
 
+    /** Returns the lowest name above {@code database} and those of all its branches. */
+    public static String getNamesEnd(String database) {
+        return database + (char) (SEPARATOR + 1);
+    }
+
     public static boolean isBranch(String name) {
         return name.indexOf(SEPARATOR) >= 0;
     }

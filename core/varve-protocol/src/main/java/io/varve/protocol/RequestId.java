@@ -20,6 +20,11 @@ public record RequestId(UUID uuid, String clusterId) {
     private static final int UUID_LENGTH = 36;
     private static final char SEPARATOR = '@';
 
+    /** The UUID's fourth group in {@link #toKeyedId}. Its variant bits are reserved, so no other generator produces it. */
+    private static final long KEYED_MARKER = 0xE000;
+
+    private static final int MARKER_SHIFT = 48;
+
     public RequestId {
         checkArgument(uuid.version() == 7, "Request id '%s' is not a version 7 UUID, which has an issue time", uuid);
         if (!clusterId.isEmpty()) {
@@ -67,6 +72,21 @@ public record RequestId(UUID uuid, String clusterId) {
     /** Returns this id for the cluster {@code newClusterId}. Use it only on an id that no other cluster has received. */
     public RequestId withClusterId(String newClusterId) {
         return new RequestId(uuid, newClusterId);
+    }
+
+    /**
+     * Returns this new id with a marker that says that its call has an idempotency key. Another request may have committed such a
+     * job, so a leader that has no record of the id does not answer for it without the key (R8).
+     */
+    public RequestId toKeyedId() {
+        long randomBits = uuid.getLeastSignificantBits() & ((1L << MARKER_SHIFT) - 1);
+        return new RequestId(
+                new UUID(uuid.getMostSignificantBits(), KEYED_MARKER << MARKER_SHIFT | randomBits), clusterId);
+    }
+
+    /** Returns whether this is a result of {@link #toKeyedId}. */
+    public boolean isKeyed() {
+        return uuid.getLeastSignificantBits() >>> MARKER_SHIFT == KEYED_MARKER;
     }
 
     public long getIssueTimeMillis() {

@@ -105,6 +105,7 @@ public final class Branches {
                         .setVersion(forkVersion)
                         .setFirstBlockId(firstBlockId)
                         .setLogPosition(decision.getLogPosition())
+                        .setHasPredecessor(previous != null)
                         .setParentBlockId(parent.getNextBlockId())
                         .setLacksInsertions(forkVersion + 1 < Retention.getHorizon(parent)));
         Databases.putDatabase(decision, parentName, parent.toBuilder().addForkVersions(forkVersion));
@@ -142,6 +143,15 @@ public final class Branches {
     public static @Nullable DatabaseEntry findLiveBranch(IndexView view, String name) {
         DatabaseEntry branch = Databases.findEntry(view, name);
         return branch == null || branch.getDropped() ? null : branch;
+    }
+
+    /** Returns whether {@code parentName} has or had a branch. */
+    public static boolean hasEverBranched(IndexView view, String parentName) {
+        return view.scan(
+                        Family.DATABASES,
+                        Keys.getPrefixEnd(Keys.encode(parentName)),
+                        Keys.encode(BranchNames.getNamesEnd(parentName)))
+                .next();
     }
 
     /** Returns why the branches of {@code parentName} break the invariant, for {@code fsck}. */

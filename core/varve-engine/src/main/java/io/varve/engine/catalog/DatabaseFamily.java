@@ -60,7 +60,10 @@ public enum DatabaseFamily {
         @Nullable
         ByteString exportValue(IndexView view, byte[] key, ByteString value) {
             KeyEntry entry = KeyEntries.resolveValue(view, Keys.decodeName(key, 0), value);
-            return entry.hasReceipt() ? entry.toByteString() : null;
+            // A log position means nothing in another shard.
+            return entry.hasReceipt()
+                    ? entry.toBuilder().clearLogPosition().build().toByteString()
+                    : null;
         }
     },
     BLOCKS(Family.BLOCKS, Removal.PURGED) {

@@ -11,6 +11,7 @@ import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.Limits;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.HoldPage;
 import io.varve.protocol.v1.Request;
@@ -59,18 +60,35 @@ public final class Holds {
                 HoldEntry.newBuilder()
                         .setVersion(set.getVersion())
                         .setDeadlineMs(decision.getLeaseTimeMillis() + set.getMaxAgeMs())
+                        .setLogPosition(decision.getLogPosition())
+                        .setIssueTimeMs(getIssueTimeMillis(request))
                         .build());
         return newResponse(decision, request, set.getVersion());
     }
 
-    /** An absent hold is no error, because every hold ends by itself. */
+    /** An absent hold is no error, because every hold ends by itself. A hold that was set after the call began stays (R19). */
     public static Response deleteHold(Decision decision, Request request) {
         DatabaseEntry database = Databases.getDatabase(decision.getView(), request.getDatabase());
-        decision.getBatch()
-                .delete(
-                        Family.HOLDS,
-                        encodeKey(request.getDatabase(), request.getDeleteHold().getName()));
+        byte[] key = encodeKey(request.getDatabase(), request.getDeleteHold().getName());
+        HoldEntry hold = HOLDS.get(decision.getView(), key);
+        if (hold != null && !request.hasLogPosition() && hold.getIssueTimeMs() > getIssueTimeMillis(request)) {
+            throw Databases.newConflict(
+                    FailureCode.VERSION_CONFLICT,
+                    request.getDatabase(),
+                    database,
+                    "hold '%s' was set after request_id was issued; pass log_position, from get_log_position with confirmed"
+                            .formatted(request.getDeleteHold().getName()));
+        }
+        // Otherwise the deletion counts as having preceded the later set_hold, which would have replaced the hold
+        // anyway.
+        if (hold != null && (!request.hasLogPosition() || hold.getLogPosition() <= request.getLogPosition())) {
+            decision.getBatch().delete(Family.HOLDS, key);
+        }
         return newResponse(decision, request, database.getVersion());
+    }
+
+    private static long getIssueTimeMillis(Request request) {
+        return RequestId.parse(request.getRequestId()).getIssueTimeMillis();
     }
 
     public static Response listHolds(Query query, Request request) {

@@ -52,13 +52,12 @@ final class OffsetRestorer {
                 .toList();
     }
 
-    /** Records the restored offsets with the next version of {@code database}, or fails with {@code OFFSET_CONFLICT}. */
-    static void restoreOffsets(Decision decision, String name, DatabaseEntry database, TableRestore restore) {
-        Offsets.changeOffsets(
-                decision,
-                name,
-                database,
-                new OffsetRestorer(decision.getView(), name, database, restore).listChanges());
+    /** Records the restored offsets with the next version of {@code database} and returns them, or fails with {@code OFFSET_CONFLICT}. */
+    static List<OffsetChange> restoreOffsets(
+            Decision decision, String name, DatabaseEntry database, TableRestore restore) {
+        List<OffsetChange> changes = new OffsetRestorer(decision.getView(), name, database, restore).listChanges();
+        Offsets.changeOffsets(decision, name, database, changes);
+        return changes;
     }
 
     private List<OffsetChange> listChanges() {

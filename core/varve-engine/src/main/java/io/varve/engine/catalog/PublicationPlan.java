@@ -8,6 +8,7 @@ import io.varve.engine.format.BranchEntry;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.OffsetEntry;
 import io.varve.engine.format.PublicationEntry;
+import io.varve.engine.format.TableHead;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
@@ -112,7 +113,7 @@ final class PublicationPlan {
                 FailureCode.BRANCH_NOT_PUBLISHABLE, "Database '" + branchName + "' cannot be published: " + detail);
     }
 
-    private static BranchEntry readRecord(IndexView view, String name, DatabaseEntry branch) {
+    static BranchEntry readRecord(IndexView view, String name, DatabaseEntry branch) {
         return requireNonNull(Branches.BRANCHES.get(
                 view, Branches.encodeKey(name, branch.getFork().getLogPosition())));
     }
@@ -188,9 +189,10 @@ final class PublicationPlan {
         Map<String, Long> versions = new TreeMap<>();
         Cursor cursor = view.scan(Family.TABLE_HEADS, branchKey, Keys.getPrefixEnd(branchKey));
         while (cursor.next()) {
-            long version = Tables.HEADS.parseValue(cursor.getValue()).getChangedVersion();
-            if (version > branch.getFirstVersion()) {
-                versions.put(Keys.decodeName(cursor.getKey(), branchKey.length), version);
+            TableHead head = Tables.HEADS.parseValue(cursor.getValue());
+            if (head.getChangedVersion() > branch.getFirstVersion()) {
+                // A compaction of a published table leaves nothing to publish.
+                versions.put(Keys.decodeName(cursor.getKey(), branchKey.length), Tables.getRowsChangedVersion(head));
                 checkLimit("changed tables", versions.size(), Limits.MAX_TABLES_PER_COMMIT);
             }
         }

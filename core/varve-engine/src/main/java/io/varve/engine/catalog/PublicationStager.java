@@ -64,6 +64,10 @@ final class PublicationStager {
             return false;
         }
         prepared.setIsJournalVerified(true);
+        plan.tables.stream()
+                .filter(TablePublication::removesAllInheritedBlocks)
+                .forEach(table -> publication.putClearedVersions(
+                        table.table, plan.branch.getFork().getVersion()));
         // The last step reads the row counts of marked blocks, and a decision does not see its own records.
         return plan.tables.stream().allMatch(table -> table.countMarkedBlocks() == 0);
     }

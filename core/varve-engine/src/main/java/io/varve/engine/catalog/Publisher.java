@@ -3,6 +3,9 @@ package io.varve.engine.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.varve.engine.format.BranchEntry;
+import io.varve.engine.format.ChangedTables;
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.PublicationEntry;
 import io.varve.engine.format.ReceiptRecord;
 import io.varve.engine.index.IndexView;
@@ -16,6 +19,8 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PublishBranch;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +41,9 @@ public final class Publisher {
     private @Nullable PublicationPlan plan;
     private int planCount;
 
+    /** The earlier publication that the request repeats, and then the one that answers it. */
+    private @Nullable PublicationEntry publication;
+
     /** The decision reports it, so that the ledger records it, and a replay takes precedence (R10). */
     private @Nullable FailureException refusal;
 
@@ -50,6 +58,12 @@ public final class Publisher {
         refusal = null;
         try {
             Lineage parent = loadParent(view);
+            DatabaseEntry branch = Databases.getDatabase(view, branchName);
+            Removals.checkPublishedBranch(branchName, branch, publish);
+            publication = findPublicationOfVersion(PublicationPlan.readRecord(view, branchName, branch));
+            if (publication != null) {
+                return true;
+            }
             if (plan == null || !plan.isCurrent(view, parent)) {
                 if (planCount == MAX_PLAN_COUNT) {
                     throw newConflict(
@@ -87,16 +101,18 @@ public final class Publisher {
             throw refusal;
         }
         IndexView view = decision.getView();
-        PublicationPlan current = requireNonNull(plan);
-        PublicationEntry repeated = findRepeated(current);
+        PublicationEntry repeated = publication != null ? publication : findRepeated(requireNonNull(plan));
         if (repeated != null) {
+            publication = repeated;
             CommitReceipt receipt = ResultRecords.toMessage(repeated.getReceipt());
             return Response.newBuilder()
                     .setReplayed(true)
-                    .setUndone(UndoneCommits.isUndone(view, request, receipt, null, /* isInherited= */ false))
+                    .setUndone(UndoneCommits.isUndone(
+                            view, request, receipt, getChangedTables().orElse(null), /* isInherited= */ false))
                     .setReceipt(receipt)
                     .build();
         }
+        PublicationPlan current = requireNonNull(plan);
         Lineage parent = loadParent(view);
         Request commit = request.toBuilder()
                 .setCommit(buildCommit(view, current, parent))
@@ -115,16 +131,37 @@ public final class Publisher {
         }
         ReceiptRecord receipt = ResultRecords.toRecord(response.getReceipt());
         stager.commitKeys(receipt);
-        PublicationEntry.Builder publication = PublicationEntry.newBuilder()
+        publication = PublicationEntry.newBuilder()
                 .addAllTables(current.committedTables)
                 .setBranchVersion(current.branch.getVersion())
                 .setReceipt(receipt)
-                .setIsComplete(current.omittedTables.isEmpty());
+                .setChangedTables(UndoneCommits.findChangedTables(commit, response.getReceipt())
+                        .orElseThrow())
+                .setIsComplete(current.omittedTables.isEmpty())
+                .build();
         Branches.BRANCHES.put(
                 decision.getBatch(),
                 Branches.encodeKey(branchName, current.branch.getFork().getLogPosition()),
                 current.record.toBuilder().addPublications(publication).build());
         return response;
+    }
+
+    /** Returns the tables of the publication that {@link #decidePublication} has reported, unless release 0.5.0 made it. */
+    public Optional<ChangedTables> getChangedTables() {
+        return Optional.ofNullable(publication)
+                .filter(PublicationEntry::hasChangedTables)
+                .map(PublicationEntry::getChangedTables);
+    }
+
+    /** Returns the publication of the requested tables at the requested {@code branch_version}, whatever the branch has committed since. */
+    private @Nullable PublicationEntry findPublicationOfVersion(BranchEntry record) {
+        return record.getPublicationsList().stream()
+                .filter(entry -> publish.hasBranchVersion() && entry.getBranchVersion() == publish.getBranchVersion())
+                .filter(entry -> publish.getTablesCount() == 0
+                        ? entry.getIsComplete()
+                        : Set.copyOf(entry.getTablesList()).containsAll(publish.getTablesList()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the earlier publication that has left nothing for this one to do, if there is one. */

@@ -3,10 +3,11 @@ package io.varve.engine.catalog;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.state.FailureException;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.PublishBranch;
 import io.varve.protocol.v1.TagDescriptor;
 
 /**
- * Compares the target of a drop, an expiry or a tag deletion with what its caller saw (R19).
+ * Compares the target of a drop, an expiry, a tag deletion or a publication with what its caller saw (R19).
  *
  * <p>The versions of a name never repeat, because a new or restored database continues above those of its predecessor. Tag ids
  * and restore ids are log positions, which never repeat either. So each check is a compare-and-swap that reads no clock, and a
@@ -28,6 +29,27 @@ final class Removals {
                     database,
                     "observed_version is %s; expected one from %d, when it was created or restored from a backup, to %d"
                             .formatted(Long.toUnsignedString(observedVersion), minVersion, database.getVersion()));
+        }
+    }
+
+    /** Refuses a publication whose caller may have meant another branch of the name than {@code branch}. */
+    static void checkPublishedBranch(String name, DatabaseEntry branch, PublishBranch publish) {
+        if (publish.hasObservedVersion()) {
+            long version = publish.getObservedVersion();
+            if (version < branch.getFirstVersion() || version > branch.getVersion()) {
+                throw new FailureException(
+                        FailureCode.DATABASE_NOT_FOUND,
+                        "Database '%s' has been created since this call read its name, and was not published"
+                                .formatted(name));
+            }
+        } else if (!publish.hasBranchVersion()
+                && (branch.getFork().getHasPredecessor()
+                        || branch.getFirstVersion() > branch.getFork().getVersion())) {
+            throw Databases.newConflict(
+                    FailureCode.VERSION_CONFLICT,
+                    name,
+                    branch,
+                    "a dropped branch has had this name, so publish_branch requires observed_version or branch_version");
         }
     }
 

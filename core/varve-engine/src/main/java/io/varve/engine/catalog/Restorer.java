@@ -53,9 +53,18 @@ public final class Restorer {
         view.prefetch(tables.stream()
                 .<Runnable>map(table -> () -> Tables.findDefinition(view, Tables.encodeTableKey(name, table), source))
                 .toList());
-        tables.forEach(table -> restoreTable(decision, name, table, source));
-        OffsetRestorer.restoreOffsets(decision, name, database, restore);
+        List<RestoreEntry.Builder> entries = tables.stream()
+                .map(table -> restoreTable(decision, name, table, source))
+                .toList();
+        entries.get(0)
+                .addAllOffsetHashes(UndoneCommits.hashOffsetNames(
+                        OffsetRestorer.restoreOffsets(decision, name, database, restore)));
         long version = database.getVersion() + 1;
+        for (int index = 0; index < tables.size(); index++) {
+            byte[] key = VersionedEntries.encodeKey(Tables.encodeTableKey(name, tables.get(index)), version);
+            Lineage.TABLE_RESTORES.put(
+                    decision.getBatch(), key, entries.get(index).build());
+        }
         return Databases.publishVersion(
                 decision,
                 request,
@@ -66,7 +75,8 @@ public final class Restorer {
                         .addAllRestoredTables(tables));
     }
 
-    private static void restoreTable(Decision decision, String name, String table, Lineage source) {
+    /** Writes the head of {@code table}, and returns its entry of {@link Lineage#TABLE_RESTORES}. */
+    private static RestoreEntry.Builder restoreTable(Decision decision, String name, String table, Lineage source) {
         IndexView view = decision.getView();
         DatabaseEntry database = source.getDatabase();
         long version = database.getVersion() + 1;
@@ -78,16 +88,14 @@ public final class Restorer {
                     "Database '%s' has no table '%s', neither at version %d nor now"
                             .formatted(name, table, source.getVersion()));
         }
-        RestoreEntry entry = source.forTable(tableKey)
-                .newTableRestore()
-                .setVersion(version)
-                .setFirstBlockId(database.getNextBlockId())
-                .build();
-        Lineage.TABLE_RESTORES.put(decision.getBatch(), VersionedEntries.encodeKey(tableKey, version), entry);
         TableHead.Builder head =
                 definition == null ? TableHead.newBuilder().setDropped(true) : Tables.newHead(definition);
         Tables.HEADS.put(
                 decision.getBatch(), tableKey, head.setChangedVersion(version).build());
+        return source.forTable(tableKey)
+                .newTableRestore()
+                .setVersion(version)
+                .setFirstBlockId(database.getNextBlockId());
     }
 
     /** Advances {@code database} to its next version, which has the content of {@code sourceVersion}. */

@@ -103,6 +103,11 @@ final class TablePublication {
                 || countMarkedBlocks() > 0;
     }
 
+    /** Returns whether the change stands for a truncation, and keeps the parent's later appends. */
+    boolean removesAllInheritedBlocks() {
+        return isReplaced && !change.getDrop() && !change.getTruncate();
+    }
+
     int countBlocks() {
         return addedIds.size() + change.getRemovedBlockIdsCount();
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.format.TableHead;
+import io.varve.engine.format.TableHeadOrBuilder;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
@@ -90,11 +91,19 @@ public final class Tables {
                         .build();
     }
 
+    /** Returns the last version that changed the table of {@code head} by more than a rewrite of its blocks. */
+    static long getRowsChangedVersion(TableHeadOrBuilder head) {
+        return head.getRewrittenVersion() == head.getChangedVersion()
+                ? head.getRowsChangedVersion()
+                : head.getChangedVersion();
+    }
+
     static TableHead.Builder newHead(TableDefinition definition) {
         return TableHead.newBuilder()
                 .setDefinitionVersion(definition.getVersion())
                 .setCreatedVersion(definition.getCreatedVersion())
                 .setTruncatedVersion(definition.getTruncatedVersion())
+                .setClearedVersion(definition.getClearedVersion())
                 .setFirstBlockId(definition.getFirstBlockId())
                 .setMetadataVersion(definition.getMetadataVersion())
                 .setMetadataHash(
@@ -119,6 +128,7 @@ public final class Tables {
                 .setVersion(version)
                 .setCreatedVersion(head.getCreatedVersion())
                 .setTruncatedVersion(head.getTruncatedVersion())
+                .setClearedVersion(head.getClearedVersion())
                 .setFirstBlockId(head.getFirstBlockId())
                 .setMetadataRequired(head.getMetadataRequired())
                 .setDropped(head.getDropped());

@@ -1,6 +1,5 @@
 package io.varve.engine.ledger;
 
-import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
@@ -9,6 +8,7 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.RestoredDatabases;
 import io.varve.engine.state.ResultRecords;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
@@ -17,7 +17,9 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * Executes each mutation at most once. It has no state of its own, and reads that of the request's key and id from the
@@ -39,19 +41,28 @@ import java.util.function.BiFunction;
 public final class Deduplicator {
     private Deduplicator() {}
 
-    /** Returns the recorded outcome of {@code request}, or runs {@code mutation} if it provably never ran. */
+    /**
+     * Returns the recorded outcome of {@code request}, or runs {@code mutation} if it provably never ran.
+     *
+     * @param tableFinder returns the tables that {@code mutation} has changed with a receipt, or empty if it made no version
+     */
     public static Response executeOnce(
             Decision decision,
             Request request,
             TransactionOutcomes transactions,
-            BiFunction<Decision, Request, Response> mutation) {
+            BiFunction<Decision, Request, Response> mutation,
+            Function<CommitReceipt, Optional<ChangedTables>> tableFinder) {
         KeyEntry keyEntry =
                 IdempotencyKeys.getEntry(decision.getView(), request.getDatabase(), request.getIdempotencyKey());
         if (keyEntry.hasReceipt()) {
+            recordReplay(decision, request, keyEntry);
             return replayKey(decision.getView(), request, keyEntry);
         }
         RequestId id = RequestLedger.parseId(request);
         LedgerEntry recorded = id == null ? null : RequestLedger.getEntry(decision.getView(), request, id);
+        if (id != null && recorded == null) {
+            RequestLedger.requireKeyOfId(request, id);
+        }
         String exemptId = recorded == null ? "" : recorded.getExemptTransactionId();
         if (recorded != null && !transactions.isOpen(decision.getView(), request.getDatabase(), exemptId)) {
             return replayRequest(decision.getView(), request, recorded);
@@ -78,9 +89,12 @@ public final class Deduplicator {
                     .setIsPrefixPolicy(request.getSetPolicy().hasDatabasePrefix())
                     .setCommitDigest(RequestDigests.digestCommit(request))
                     .setResponse(ResultRecords.toRecord(redactOffsets(response)))
-                    .setIdempotencyKey(response.hasFailure() ? request.getIdempotencyKey() : "");
+                    .setIdempotencyKey(
+                            response.hasFailure() || BranchNames.isBranch(request.getDatabase())
+                                    ? request.getIdempotencyKey()
+                                    : "");
             if (response.hasReceipt()) {
-                UndoneCommits.findChangedTables(request, response.getReceipt()).ifPresent(entry::setChangedTables);
+                tableFinder.apply(response.getReceipt()).ifPresent(entry::setChangedTables);
             }
             RequestLedger.putEntry(decision.getBatch(), request.getDatabase(), id, entry.build());
         }
@@ -126,6 +140,23 @@ public final class Deduplicator {
                         .setMessage("An offset did not have the expected value at version "
                                 + response.getFailure().getCurrentVersion()))
                 : response;
+    }
+
+    /** Links the id of a repeated run to its key, so that a lookup of the id alone finds the job's commit (R9). */
+    private static void recordReplay(Decision decision, Request request, KeyEntry keyEntry) {
+        RequestId id = RequestLedger.parseId(request);
+        if (id == null
+                || RequestId.isSameId(
+                        request.getRequestId(), keyEntry.getReceipt().getRequestId())
+                || !RequestLedger.isCovered(decision.getView(), id)
+                || RequestLedger.findEntry(decision.getView(), request.getDatabase(), id) != null) {
+            return;
+        }
+        LedgerEntry.Builder entry = LedgerEntry.newBuilder()
+                .setRequestDigest(RequestDigests.digestRequest(request))
+                .setIdempotencyKey(request.getIdempotencyKey());
+        entry.getResponseBuilder().setReceipt(keyEntry.getReceipt());
+        RequestLedger.putEntry(decision.getBatch(), request.getDatabase(), id, entry.build());
     }
 
     private static Response replayKey(IndexView view, Request request, KeyEntry entry) {

@@ -33,9 +33,11 @@ final class IdempotencyKeys {
         // R95: the branch has the effect of the jobs up to its fork version, even if a dropped predecessor ran them
         // too.
         KeyEntry inherited = getOwnEntry(view, BranchNames.getDatabase(database), key);
+        // A job that made no version has the latest one, which can still be the fork version after the fork.
         return inherited.hasReceipt()
                         && inherited.getReceipt().getVersion()
                                 <= branch.getFork().getVersion()
+                        && inherited.getLogPosition() < branch.getFork().getLogPosition()
                 ? inherited.toBuilder().setIsInherited(true).build()
                 : entry;
     }
@@ -61,7 +63,8 @@ final class IdempotencyKeys {
         KeyEntry.Builder entry = KeyEntry.newBuilder()
                 .setReceipt(ResultRecords.toRecord(receipt))
                 .setContentDigest(RequestDigests.digestContent(request));
-        UndoneCommits.findChangedTables(request, receipt).ifPresent(entry::setChangedTables);
+        UndoneCommits.findChangedTables(request, receipt)
+                .ifPresentOrElse(entry::setChangedTables, () -> entry.setLogPosition(decision.getLogPosition()));
         KeyEntries.putCommit(decision, request.getDatabase(), request.getIdempotencyKey(), entry.build());
     }
 

@@ -1,5 +1,6 @@
 package io.varve.engine.ledger;
 
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Failure;
@@ -21,6 +22,12 @@ final class OutcomeText {
             case NOT_FOUND, STATE_UNSPECIFIED, UNRECOGNIZED ->
                 "No commit is recorded in this database. An attempt may still arrive and commit.";
         };
+    }
+
+    /** {@code database} is the parent or a branch of the one in the lookup. */
+    static String explainRelatedSuccess(String database) {
+        return BranchNames.describeNames("The request took effect in database '" + database
+                + "'. Look it up there, because request ids do not move between a database and its branches.");
     }
 
     /** An outcome holds for the whole job, which another request may have committed: that of a transaction, or of a later run. */

@@ -7,6 +7,7 @@ import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.ledger.RequestLedger.RelatedEntry;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Query;
@@ -63,7 +64,11 @@ public final class Outcomes {
         if (report.getState() == State.COMMITTED) {
             return describeOutcome(view, request, records, report);
         }
-
+        if (!records.executingDatabase().isEmpty()) {
+            // A publication or a fork may have given this database the request's effect.
+            throw new FailureException(
+                    FailureCode.LEDGER_EXPIRED, OutcomeText.explainRelatedSuccess(records.executingDatabase()));
+        }
         if (!records.key().isEmpty()) {
             String owner = request.getResolve().getExemptOwner();
             String exemptOwner = IdempotencyKeys.isSuperseded(records.keyEntry(), request, owner) ? "" : owner;
@@ -119,7 +124,10 @@ public final class Outcomes {
             }
             report.getResponseBuilder()
                     .setUndone(CommittedTables.isUndone(
-                            view, request, receipt, getChangedTables(view, database, records)));
+                            view,
+                            request.toBuilder().setIdempotencyKey(records.key()).build(),
+                            receipt,
+                            getChangedTables(view, database, records)));
             report.setDatabaseDropped(
                     records.keyEntry().hasReceipt() && IdempotencyKeys.isDropped(view, database, records.keyEntry()));
         } else if (!report.hasResponse() && !Databases.hasEverExisted(view, database)) {
@@ -133,9 +141,11 @@ public final class Outcomes {
             // The id may be that of the database's creation, which is then cancelled.
             report.setResponse(failure);
         }
-        return Response.newBuilder()
-                .setOutcome(report.setExplanation(OutcomeText.explainReport(report, request.getRequestId())))
-                .build();
+        report.setExplanation(
+                records.executingDatabase().isEmpty()
+                        ? OutcomeText.explainReport(report, request.getRequestId())
+                        : OutcomeText.explainRelatedSuccess(records.executingDatabase()));
+        return Response.newBuilder().setOutcome(report).build();
     }
 
     private ChangedTables getChangedTables(IndexView view, String database, Records records) {
@@ -158,7 +168,7 @@ public final class Outcomes {
         if (id == null
                 || RequestId.isSameId(request.getRequestId(), transaction.getId())
                 || isSettledByKey(view, request, id)) {
-            return new Records(key, IdempotencyKeys.getEntry(view, database, key), null, null, transaction);
+            return new Records(key, IdempotencyKeys.getEntry(view, database, key), null, null, transaction, "");
         }
         LedgerEntry entry = RequestLedger.getEntry(view, request, id);
         if (entry != null
@@ -175,11 +185,29 @@ public final class Outcomes {
                     "Request " + id
                             + " changed a prefix policy on one shard, which has no record of the others; repeat the change");
         }
+        if (key.isEmpty() && entry == null && transaction.getId().isEmpty()) {
+            return findRecordsOfUnknownId(view, request, id);
+        }
         if (key.isEmpty() && entry != null) {
             key = entry.getIdempotencyKey();
         }
         return new Records(
-                key, IdempotencyKeys.getEntry(view, database, key), entry, entry == null ? id : null, transaction);
+                key, IdempotencyKeys.getEntry(view, database, key), entry, entry == null ? id : null, transaction, "");
+    }
+
+    /** A publication and a fork carry keys without their ids, so a receipt can name an id that only a related database has recorded. */
+    private static Records findRecordsOfUnknownId(IndexView view, Request request, RequestId id) {
+        TransactionDescriptor noTransaction = TransactionDescriptor.getDefaultInstance();
+        RelatedEntry related = RequestLedger.findRelatedSuccess(view, request.getDatabase(), id);
+        if (related == null) {
+            RequestLedger.requireKeyOfId(request, id);
+            return new Records("", KeyEntry.getDefaultInstance(), null, id, noTransaction, "");
+        }
+        String key = related.entry().getIdempotencyKey();
+        KeyEntry keyEntry = IdempotencyKeys.getEntry(view, request.getDatabase(), key);
+        return keyEntry.hasReceipt()
+                ? new Records(key, keyEntry, null, null, noTransaction, "")
+                : new Records("", KeyEntry.getDefaultInstance(), null, id, noTransaction, related.database());
     }
 
     /** A restored backup lacks the keys that were committed after it, so only a receipt settles an earlier request (R8). */
@@ -210,13 +238,19 @@ public final class Outcomes {
         return transaction == null ? TransactionDescriptor.getDefaultInstance() : transaction;
     }
 
-    /** {@code unusedId} is the request id if it has no ledger entry and could still execute. */
+    /**
+     * What is recorded about the identity in a lookup.
+     *
+     * @param unusedId the request id if it has no ledger entry and could still execute
+     * @param executingDatabase the parent or the branch in which {@code unusedId} took effect, or empty
+     */
     private record Records(
             String key,
             KeyEntry keyEntry,
             @Nullable LedgerEntry ledgerEntry,
             @Nullable RequestId unusedId,
-            TransactionDescriptor transaction) {
+            TransactionDescriptor transaction,
+            String executingDatabase) {
         String getExemptTransactionId() {
             return ledgerEntry == null ? "" : ledgerEntry.getExemptTransactionId();
         }

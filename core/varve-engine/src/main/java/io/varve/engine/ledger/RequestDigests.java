@@ -231,6 +231,8 @@ public final class RequestDigests {
             request.getExpireVersionsBuilder().clearMaxHorizon().clearObservedVersion();
         } else if (request.hasDeleteTag()) {
             request.getDeleteTagBuilder().clearTagId();
+        } else if (request.hasPublishBranch()) {
+            request.getPublishBranchBuilder().clearObservedVersion();
         }
         return request;
     }

@@ -1,5 +1,6 @@
 package io.varve.engine.ledger;
 
+import io.varve.engine.catalog.Branches;
 import io.varve.engine.catalog.DatabaseLineage;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.Cursor;
@@ -13,6 +14,7 @@ import io.varve.engine.state.RestoredDatabases;
 import io.varve.engine.state.ResultRecords;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.state.StateFamily;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.FailureCode;
@@ -198,6 +200,37 @@ public final class RequestLedger {
     /** Unlike with {@link #getEntry}, null proves nothing. */
     static @Nullable LedgerEntry findEntry(IndexView view, String database, RequestId id) {
         return LEDGER.get(view, encodeKey(database, id));
+    }
+
+    /** Fails with {@code LEDGER_EXPIRED} if {@code id}, which has no entry, is that of a keyed call and {@code request} lacks the key (R8). */
+    static void requireKeyOfId(Request request, RequestId id) {
+        if (id.isKeyed() && request.getIdempotencyKey().isEmpty()) {
+            throw new FailureException(
+                    FailureCode.LEDGER_EXPIRED,
+                    "Request " + id + " belongs to a call with an idempotency key, and is not recorded in database '"
+                            + request.getDatabase()
+                            + "'. Another request may have committed its job, so repeat or resolve it with that key");
+        }
+    }
+
+    /** An entry of another member of a database's family, which consists of a parent and its branches. */
+    record RelatedEntry(String database, LedgerEntry entry) {}
+
+    /** Returns the success of {@code id} in the parent of {@code database} or in one of their branches, or null without one. */
+    static @Nullable RelatedEntry findRelatedSuccess(IndexView view, String database, RequestId id) {
+        String parent = BranchNames.getDatabase(database);
+        if (!Branches.hasEverBranched(view, parent)) {
+            return null;
+        }
+        // No name has a control character, so this range has only the parent and its branches.
+        Cursor cursor = view.scan(Family.LEDGER, encodeKey(parent, id), encodeKey(BranchNames.getNamesEnd(parent), id));
+        while (cursor.next()) {
+            LedgerEntry entry = LEDGER.parseValue(cursor.getValue());
+            if (!entry.getResponse().hasFailure()) {
+                return new RelatedEntry(decodeDatabase(cursor.getKey()), entry);
+            }
+        }
+        return null;
     }
 
     static void putEntry(WriteBatch batch, String database, RequestId id, LedgerEntry entry) {

@@ -18,6 +18,7 @@ import io.varve.engine.catalog.RestorePlans;
 import io.varve.engine.catalog.Restorer;
 import io.varve.engine.catalog.Tables;
 import io.varve.engine.catalog.Tags;
+import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.catalog.Versions;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.ledger.Deduplicator;
@@ -60,13 +61,19 @@ final class Operations {
             return copy.checkResolution(OUTCOMES.resolveOutcome(decision, request));
         }
         Response response = Deduplicator.executeOnce(
-                decision, request, StoredTransactionOutcomes.INSTANCE, (sameDecision, sameRequest) -> {
+                decision,
+                request,
+                StoredTransactionOutcomes.INSTANCE,
+                (sameDecision, sameRequest) -> {
                     copy.checkExecution(request);
                     ReadOnly.checkRequest(decision.getView(), request);
                     return publisher == null
                             ? executeMutation(decision, request)
                             : publisher.decidePublication(decision, request);
-                });
+                },
+                receipt -> publisher == null
+                        ? UndoneCommits.findChangedTables(request, receipt)
+                        : publisher.getChangedTables());
         // R10: a later fence may exempt the transaction's owner, and must not revive a commit that was superseded.
         boolean isFinalFailure = response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED
                 || Failures.hasCode(response, FailureCode.SUPERSEDED);

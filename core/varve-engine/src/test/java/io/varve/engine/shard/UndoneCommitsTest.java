@@ -11,11 +11,14 @@ import io.varve.engine.index.Index;
 import io.varve.engine.index.WriteBatch;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.state.Keys;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.CreateBranch;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.GetOutcome;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Restore;
+import io.varve.protocol.v1.TableRestore;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,58 @@ class UndoneCommitsTest {
     }
 
     @Test
+    void tableRestoreUndoesRestoreOfDatabase() {
+        leader.execute(fixture.newCommit("one"));
+        leader.execute(fixture.newCommit("two"));
+        Request.Builder restore =
+                fixture.newRequest().setRestore(Restore.newBuilder().setVersion(1));
+        leader.execute(restore);
+        leader.execute(fixture.newCommit("three"));
+
+        restoreTable(TableRestore.newBuilder().setVersion(3));
+        assertThat(isUndone(restore)).isFalse();
+        restoreTable(TableRestore.newBuilder().setVersion(2));
+        assertThat(isUndone(restore)).isTrue();
+        restoreTable(TableRestore.newBuilder().setVersion(4));
+        assertThat(isUndone(restore)).isFalse();
+    }
+
+    @Test
+    void tableRestoreUndoesCommitsOfTheOffsetsThatItRestores() {
+        leader.execute(fixture.newCommit("one"));
+        Request.Builder restored = advanceOffset("restored");
+        Request.Builder kept = advanceOffset("kept");
+
+        restoreTable(TableRestore.newBuilder()
+                .setVersion(1)
+                .addRestoredOffsets("restored")
+                .addKeptOffsets("kept"));
+        Request.Builder later = advanceOffset("restored");
+        expireVersions();
+
+        assertThat(isUndone(restored)).isTrue();
+        assertThat(isUndone(kept)).isFalse();
+        assertThat(isUndone(later)).isFalse();
+    }
+
+    /** Release 0.2.0 recorded no tables with a key, so they come from the parent's manifest. */
+    @Test
+    void reportsInheritedCommitWithoutRecordedTables() {
+        CommitReceipt receipt = leader.execute(fixture.newCommit("one")).getReceipt();
+        Request.Builder drop = fixture.newCommit();
+        drop.getCommitBuilder().getChangesBuilder(0).setDrop(true);
+        leader.execute(drop);
+        Request.Builder request = fixture.newRequest().setDatabase(BranchNames.joinName(ShardFixture.DATABASE, "fix"));
+        leader.execute(request.setCreateBranch(CreateBranch.getDefaultInstance()));
+        fixture.environment.runFor(Duration.ofMinutes(1));
+
+        Request lookup = request.setGetOutcome(GetOutcome.getDefaultInstance()).build();
+        boolean isUndone = fixture.environment.await(fixture.openIndex(fixture.readRoot())
+                .read(view -> UndoneCommits.isUndone(view, lookup, receipt, null, /* isInherited= */ true)));
+        assertThat(isUndone).isTrue();
+    }
+
+    @Test
     void reportsRecreationWithoutCreatedVersion() throws InvalidProtocolBufferException {
         Request.Builder creation = fixture.newCommit();
         CommitReceipt receipt = leader.execute(creation).getReceipt();
@@ -110,6 +165,19 @@ class UndoneCommitsTest {
         boolean isUndone = fixture.environment.await(index.read(
                 view -> UndoneCommits.isUndone(view, creation.build(), receipt, null, /* isInherited= */ false)));
         assertThat(isUndone).isTrue();
+    }
+
+    private Request.Builder advanceOffset(String name) {
+        Request.Builder commit = fixture.newRequest();
+        commit.getCommitBuilder().addOffsetsBuilder().setName(name).setValue(1);
+        assertThat(leader.execute(commit).hasReceipt()).isTrue();
+        return commit;
+    }
+
+    private void restoreTable(TableRestore.Builder tables) {
+        Restore.Builder restore = Restore.newBuilder().setTables(tables.addNames(ShardFixture.TABLE));
+        assertThat(leader.execute(fixture.newRequest().setRestore(restore)).hasReceipt())
+                .isTrue();
     }
 
     private void expireVersions() {

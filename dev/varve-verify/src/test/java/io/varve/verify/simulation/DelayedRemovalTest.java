@@ -10,12 +10,14 @@ import io.varve.client.NotFoundException;
 import io.varve.client.TagInfo;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.DeleteHold;
 import io.varve.protocol.v1.DeleteTag;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetLogPosition;
+import io.varve.protocol.v1.ListHolds;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.testkit.MessageFault;
@@ -72,6 +74,31 @@ class DelayedRemovalTest extends ScenarioTestBase {
 
         assertNotFound(FailureCode.TAG_NOT_FOUND, call);
         assertThat(await(other.listTags().toListAsync())).hasSize(1);
+    }
+
+    @Test
+    void delayedHoldDeletionSparesLaterHold() {
+        Duration maxAge = Duration.ofHours(1);
+        await(database.setHoldAsync("consumer", 0, maxAge));
+        long position = await(sendRequest(Request.newBuilder()
+                        .setGetLogPosition(GetLogPosition.newBuilder().setConfirmed(true))))
+                .getLogStatus()
+                .getLogPosition();
+        Request.Builder withoutPosition = Request.newBuilder()
+                .setRequestId(generateId().toString())
+                .setDeleteHold(DeleteHold.newBuilder().setName("consumer"));
+        runSeconds(1);
+        await(database.setHoldAsync("consumer", 0, maxAge));
+
+        assertThat(await(sendRequest(withoutPosition)).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+        Request.Builder withPosition =
+                withoutPosition.setRequestId(generateId().toString()).setLogPosition(position);
+        assertThat(await(sendRequest(withPosition)).hasReceipt()).isTrue();
+
+        Request.Builder listing = Request.newBuilder().setListHolds(ListHolds.getDefaultInstance());
+        assertThat(await(sendRequest(listing)).getHoldPage().getHoldsCount()).isOne();
+        await(sendRequest(withPosition.setRequestId(generateId().toString()).clearLogPosition()));
+        assertThat(await(sendRequest(listing)).getHoldPage().getHoldsCount()).isZero();
     }
 
     @Test

@@ -39,6 +39,8 @@ public final class MutationDetector {
             CopyScenarioTest.class,
             MarkScenarioTest.class,
             BranchScenarioTest.class,
+            BranchOutcomeTest.class,
+            KeyedRequestIdTest.class,
             RetentionScenarioTest.class,
             PackScenarioTest.class,
             RedactionTest.class);

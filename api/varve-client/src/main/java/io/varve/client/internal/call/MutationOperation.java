@@ -56,7 +56,7 @@ public final class MutationOperation implements Operation, Waiter {
         this.hasCallerId = hasCallerId;
         hasKey = !request.getIdempotencyKey().isEmpty();
         deadlineNanos = context.computeDeadline();
-        isByName = Requests.findMissingObservation(request).isPresent();
+        isByName = Observations.isByName(request);
     }
 
     /**

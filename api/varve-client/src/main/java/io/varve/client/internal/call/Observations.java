@@ -1,6 +1,8 @@
 package io.varve.client.internal.call;
 
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetLogPosition;
@@ -9,7 +11,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 
 /**
- * Turns a removal or a policy change by name into the conditional request that a leader requires (R19, R33). The call reads its
+ * Turns a removal, a publication or a policy change by name into the conditional request that a leader requires (R19, R33). The call reads its
  * target once, and sends what it saw.
  *
  * <p>It sends the request even if the target was absent, with a value that matches nothing. The target may be absent because an
@@ -24,10 +26,25 @@ final class Observations {
 
     private Observations() {}
 
+    /** Returns whether {@code mutation} gives only the name of its target. */
+    static boolean isByName(Request mutation) {
+        return switch (mutation.getOperationCase()) {
+            case PUBLISH_BRANCH ->
+                !mutation.getPublishBranch().hasObservedVersion()
+                        && !mutation.getPublishBranch().hasBranchVersion();
+            case DELETE_HOLD -> !mutation.hasLogPosition();
+            default -> Requests.findMissingObservation(mutation).isPresent();
+        };
+    }
+
     /** Returns the read whose answer {@code mutation} needs. */
     static Request newRead(Request mutation) {
         Request.Builder read = Request.newBuilder().setDatabase(mutation.getDatabase());
-        if (mutation.hasSetPolicy()) {
+        if (mutation.hasPublishBranch()) {
+            read.setDatabase(BranchNames.joinName(
+                    mutation.getDatabase(), mutation.getPublishBranch().getBranch()));
+        }
+        if (mutation.hasSetPolicy() || mutation.hasDeleteHold()) {
             read.setGetLogPosition(GetLogPosition.newBuilder().setConfirmed(true));
         } else if (mutation.hasDeleteTag()) {
             read.getGetSnapshotBuilder().setTag(mutation.getDeleteTag().getName());
@@ -49,7 +66,7 @@ final class Observations {
         Request.Builder request = mutation.toBuilder();
         Failure absence = observation.getFailure();
         long version = observation.hasSnapshot() ? observation.getSnapshot().getVersion() : ABSENT_TARGET;
-        if (mutation.hasSetPolicy()) {
+        if (mutation.hasSetPolicy() || mutation.hasDeleteHold()) {
             request.setLogPosition(observation.getLogStatus().getLogPosition());
         } else if (mutation.hasDeleteTag()) {
             request.getDeleteTagBuilder()
@@ -59,6 +76,8 @@ final class Observations {
                                     : ABSENT_TARGET);
         } else if (mutation.hasExpireVersions()) {
             request.getExpireVersionsBuilder().setObservedVersion(version);
+        } else if (mutation.hasPublishBranch()) {
+            request.getPublishBranchBuilder().setObservedVersion(version);
         } else if (absence.hasUnfinishedRestoreId()) {
             request.getDropDatabaseBuilder().setUnfinishedRestoreId(absence.getUnfinishedRestoreId());
         } else {
@@ -71,6 +90,7 @@ final class Observations {
     static Response describeOutcome(Request request, Response response) {
         // These conflicts are with a change of the same target during the call.
         boolean hasOtherCondition = request.hasSetPolicy()
+                || request.hasPublishBranch()
                 || request.getDropDatabase().hasUnfinishedRestoreId()
                 || request.getDropDatabase().hasMaxHorizon();
         if (hasOtherCondition || !Failures.hasCode(response, FailureCode.VERSION_CONFLICT)) {

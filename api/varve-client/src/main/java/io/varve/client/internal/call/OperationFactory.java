@@ -108,7 +108,9 @@ public final class OperationFactory {
             Request.Builder builder, @Nullable Response localFailure, boolean hasCallerId, @Nullable RunOrigin origin) {
 
         Request request = (builder.getRequestId().isEmpty()
-                        ? builder.setRequestId(generateRequestId().toString())
+                        ? builder.setRequestId(
+                                generateRequestId(!builder.getIdempotencyKey().isEmpty())
+                                        .toString())
                         : builder)
                 .setClientTimeMs(context.environment().currentTimeMillis())
                 .build();
@@ -133,6 +135,11 @@ public final class OperationFactory {
     public RequestId generateRequestId() {
         Environment environment = context.environment();
         return addClusterId(RequestId.generate(environment.currentTimeMillis(), environment.getRandom()));
+    }
+
+    /** Like {@link #generateRequestId()}, for a call that has an idempotency key or not. */
+    public RequestId generateRequestId(boolean hasKey) {
+        return hasKey ? generateRequestId().toKeyedId() : generateRequestId();
     }
 
     /** Returns {@code id} with the cluster's id, once the client knows it. Only this client may have sent {@code id}. */

@@ -1,0 +1,11 @@
+# A cancelled Python upsert continued, and committed
+
+**Found by** an independent test of client histories.
+
+**Symptom.** After a conflict, an upsert aborted its transaction and started again. A cancellation, Ctrl-C or `timeout` during that abort was lost, and the call staged and committed its rows.
+
+**Cause.** The abort suppresses `CancelledError`, so that a cleanup does not hide a result. It also ran in the middle of a call.
+
+**Fix.** A cancellation is now a state of the job, which each request checks before it starts. `Future.cancel` sets it at once, on the caller's thread, and so does a cancellation during an abort.
+
+**Test.** `test_upsert_that_is_cancelled_during_an_abort_sends_nothing_more`, with a cancellation and with a timeout.
