@@ -2,31 +2,40 @@ package io.varve.spark;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.TableIdentifier;
+import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
+import org.apache.spark.sql.catalyst.catalog.TemporaryViewRelation;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
+import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * The table behind a DataFrame, a view or a write. All of its scans read one version, so that a self-join is consistent. Only a write
- * through the same object, as by {@code INSERT INTO} a view, moves it to a later one. Thread-safe.
+ * The table behind a DataFrame, a view or a write. All of its scans read one version, so that a self-join is consistent. Immutable.
  */
 final class VarveTable implements SupportsRead, SupportsWrite {
     private final Map<String, String> properties;
     private final StructType schema;
     private final boolean isMissing;
 
-    private Supplier<SourceTable> source;
+    private final Supplier<SourceTable> source;
 
     VarveTable(Map<String, String> properties, StructType schema, Supplier<SourceTable> source, boolean isMissing) {
         this.properties = properties;
@@ -63,7 +72,7 @@ final class VarveTable implements SupportsRead, SupportsWrite {
     }
 
     @Override
-    public synchronized ScanBuilder newScanBuilder(CaseInsensitiveStringMap statementOptions) {
+    public ScanBuilder newScanBuilder(CaseInsensitiveStringMap statementOptions) {
         SourceOptions options = SourceOptions.parse(properties, statementOptions);
         checkArgument(
                 !options.readsChanges()
@@ -75,12 +84,35 @@ final class VarveTable implements SupportsRead, SupportsWrite {
 
     @Override
     public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-        return new VarveWrite(
-                SourceOptions.parse(properties, info.options()), schema, info, false, this::forgetVersion);
+        return new VarveWrite(SourceOptions.parse(properties, info.options()), schema, info, false, this::reloadViews);
     }
 
-    private synchronized void forgetVersion() {
-        source = Suppliers.memoize(() -> SourceTable.open(parseOptions()));
+    /** After {@code INSERT INTO} a temporary view, the view shows the new rows. The frames that share this object keep their version. */
+    private void reloadViews() {
+        SparkSession session = SparkSession.active();
+        SessionCatalog catalog = session.sessionState().catalog();
+        for (TableIdentifier view : CollectionConverters.asJava(catalog.listViews(catalog.globalTempDatabase(), "*"))) {
+            if (catalog.getRawLocalOrGlobalTempView(view.nameParts())
+                    .flatMap(TemporaryViewRelation::plan)
+                    .exists(this::isOwnRelation)) {
+                Dataset<Row> frame = session.read()
+                        .format("varve")
+                        .schema(schema)
+                        .options(properties)
+                        .load();
+                if (view.database().isDefined()) {
+                    frame.createOrReplaceGlobalTempView(QuotingUtils.quoteIdentifier(view.table()));
+                } else {
+                    frame.createOrReplaceTempView(QuotingUtils.quoteIdentifier(view.table()));
+                }
+            }
+        }
+    }
+
+    private boolean isOwnRelation(LogicalPlan plan) {
+        return plan instanceof SubqueryAlias alias
+                ? isOwnRelation(alias.child())
+                : plan instanceof DataSourceV2Relation relation && equals(relation.table());
     }
 
     private SourceOptions parseOptions() {

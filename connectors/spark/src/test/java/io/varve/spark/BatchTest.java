@@ -59,6 +59,17 @@ class BatchTest extends SparkTestBase {
     }
 
     @Test
+    void insertIntoAViewLeavesTheFramesBehindIt() {
+        varve.appendRows("t", "SELECT 1 AS id");
+        spark.loadTable("t", varve.getOptions("t"));
+        spark.runCommand("save-frame", "before", "SELECT * FROM t");
+        spark.runQuery("INSERT OVERWRITE t VALUES (2)");
+        spark.runQuery("INSERT INTO t VALUES (4)");
+        assertThat(spark.runQuery("SELECT sum(id) FROM t")).containsExactly(List.of("6"));
+        assertThat(spark.runQuery("SELECT sum(id) FROM before")).containsExactly(List.of("1"));
+    }
+
+    @Test
     void frameWithAGivenSchemaKeepsTheVersionOfItsLoad() {
         varve.appendRows("t", "SELECT 1 AS id");
         spark.loadTable("t", "id INT", varve.getOptions("t"));

@@ -117,6 +117,7 @@ public final class DriverMain {
                         .load()
                         .createOrReplaceTempView(command.name());
             }
+            case "save-frame" -> spark.sql(command.text()).createOrReplaceTempView(command.name());
             case "load-stream" ->
                 spark.readStream()
                         .format(command.format())
