@@ -60,8 +60,11 @@ public final class Deduplicator {
         }
         RequestId id = RequestLedger.parseId(request);
         LedgerEntry recorded = id == null ? null : RequestLedger.getEntry(decision.getView(), request, id);
-        if (id != null && recorded == null) {
-            RequestLedger.requireKeyOfId(request, id);
+        if (id != null
+                && recorded == null
+                && id.isKeyed()
+                && request.getIdempotencyKey().isEmpty()) {
+            throw new FailureException(FailureCode.LEDGER_EXPIRED, OutcomeText.MISSING_KEY);
         }
         String exemptId = recorded == null ? "" : recorded.getExemptTransactionId();
         if (recorded != null && !transactions.isOpen(decision.getView(), request.getDatabase(), exemptId)) {

@@ -9,6 +9,10 @@ import java.time.Instant;
 
 /** Explains an outcome, so that no user interface interprets one. */
 final class OutcomeText {
+    static final String MISSING_KEY =
+            "The request id belongs to a call with an idempotency key, and is not recorded in this database."
+                    + " Another request may have committed its job, so look it up or repeat it with that key.";
+
     private OutcomeText() {}
 
     /** {@code requestId} is the id that was looked up, or empty. */

@@ -69,6 +69,10 @@ public final class Outcomes {
             throw new FailureException(
                     FailureCode.LEDGER_EXPIRED, OutcomeText.explainRelatedSuccess(records.executingDatabase()));
         }
+        if (records.lacksKeyOfId()) {
+            throw new FailureException(FailureCode.LEDGER_EXPIRED, OutcomeText.MISSING_KEY);
+        }
+
         if (!records.key().isEmpty()) {
             String owner = request.getResolve().getExemptOwner();
             String exemptOwner = IdempotencyKeys.isSuperseded(records.keyEntry(), request, owner) ? "" : owner;
@@ -141,10 +145,13 @@ public final class Outcomes {
             // The id may be that of the database's creation, which is then cancelled.
             report.setResponse(failure);
         }
-        report.setExplanation(
-                records.executingDatabase().isEmpty()
-                        ? OutcomeText.explainReport(report, request.getRequestId())
-                        : OutcomeText.explainRelatedSuccess(records.executingDatabase()));
+        if (!records.executingDatabase().isEmpty()) {
+            report.setExplanation(OutcomeText.explainRelatedSuccess(records.executingDatabase()));
+        } else if (records.lacksKeyOfId()) {
+            report.setExplanation(OutcomeText.MISSING_KEY);
+        } else {
+            report.setExplanation(OutcomeText.explainReport(report, request.getRequestId()));
+        }
         return Response.newBuilder().setOutcome(report).build();
     }
 
@@ -200,7 +207,6 @@ public final class Outcomes {
         TransactionDescriptor noTransaction = TransactionDescriptor.getDefaultInstance();
         RelatedEntry related = RequestLedger.findRelatedSuccess(view, request.getDatabase(), id);
         if (related == null) {
-            RequestLedger.requireKeyOfId(request, id);
             return new Records("", KeyEntry.getDefaultInstance(), null, id, noTransaction, "");
         }
         String key = related.entry().getIdempotencyKey();
@@ -251,6 +257,14 @@ public final class Outcomes {
             @Nullable RequestId unusedId,
             TransactionDescriptor transaction,
             String executingDatabase) {
+        /** Returns whether nothing is recorded about the id of a keyed call, whose job another run may have committed (R8). */
+        boolean lacksKeyOfId() {
+            return unusedId != null
+                    && unusedId.isKeyed()
+                    && key.isEmpty()
+                    && transaction.getId().isEmpty();
+        }
+
         String getExemptTransactionId() {
             return ledgerEntry == null ? "" : ledgerEntry.getExemptTransactionId();
         }

@@ -202,17 +202,6 @@ public final class RequestLedger {
         return LEDGER.get(view, encodeKey(database, id));
     }
 
-    /** Fails with {@code LEDGER_EXPIRED} if {@code id}, which has no entry, is that of a keyed call and {@code request} lacks the key (R8). */
-    static void requireKeyOfId(Request request, RequestId id) {
-        if (id.isKeyed() && request.getIdempotencyKey().isEmpty()) {
-            throw new FailureException(
-                    FailureCode.LEDGER_EXPIRED,
-                    "Request " + id + " belongs to a call with an idempotency key, and is not recorded in database '"
-                            + request.getDatabase()
-                            + "'. Another request may have committed its job, so repeat or resolve it with that key");
-        }
-    }
-
     /** An entry of another member of a database's family, which consists of a parent and its branches. */
     record RelatedEntry(String database, LedgerEntry entry) {}
 
