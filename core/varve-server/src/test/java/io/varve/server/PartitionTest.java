@@ -2,6 +2,8 @@ package io.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.v1.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -9,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts a minority of the nodes off while workers use every shard. All nodes still reach the store. */
 class PartitionTest {
@@ -48,6 +51,25 @@ class PartitionTest {
         VirtualCluster cluster = VirtualCluster.startBalanced(0, 4, SHARD_COUNT);
 
         verifyLatency(runThroughCut(cluster, Cut.BETWEEN_NODES, 2), "Equal sides");
+    }
+
+    /** The leader's log still reaches the forwarding node, so that node sees it as active although its probes fail. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void nodeForwardsAgainAfterItsLinkToTheLeaderRecovers(long seed) {
+        VirtualCluster cluster = VirtualCluster.startBalanced(seed, 3, 3);
+        VirtualLoad load = new VirtualLoad(cluster);
+        cluster.dropsRequest =
+                (from, to) -> from.equals(cluster.getProcess(1).address) && to.equals(cluster.getProcess(0).address);
+        load.runFor(Duration.ofMillis(1500));
+        cluster.healNetwork();
+        load.runFor(Duration.ofSeconds(3));
+
+        for (int shard : List.of(0, 1, 2)) {
+            String database = cluster.findDatabaseName(candidate -> candidate == shard);
+            Request commit = cluster.newCommit(database, BlockCodec.compressBlock(new byte[1]));
+            assertThat(cluster.callNode(1, commit).getFailure().getMessage()).isEmpty();
+        }
     }
 
     private static VirtualLoad runThroughCut(VirtualCluster cluster, Cut cut, int minorityCount) {

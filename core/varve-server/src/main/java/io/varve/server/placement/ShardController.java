@@ -81,7 +81,10 @@ final class ShardController {
     private ShardLeader appliedEntry;
 
     private ShardLeader leader;
+
+    // These describe the published route. While either is set, the route changes as soon as the leader answers.
     private boolean skipsLeader;
+    private boolean isLeaderPartitioned;
 
     /** Whether the route omits the leader or a candidate, and so may change although the entry does not. */
     private boolean hasUnverifiedNode;
@@ -283,6 +286,7 @@ final class ShardController {
         }
         checkTakeover();
         if (skipsLeader
+                || isLeaderPartitioned
                 || routeSelector.shouldSkipLeader(state, leader)
                 || membership.isUnresponsive(leader.getNode().getId())) {
             publishRoute();
@@ -473,6 +477,7 @@ final class ShardController {
         ReadSource source = routeSelector.selectSource(state, leader, candidates);
         boolean wasSkipped = skipsLeader;
         skipsLeader = source.skipsLeader();
+        isLeaderPartitioned = source.leader().isPartitioned();
         route.setSource(source);
         if (skipsLeader
                 && !wasSkipped
