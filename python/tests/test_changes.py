@@ -26,6 +26,18 @@ def read_rows(database: varve.Database) -> list[tuple[object, ...]]:
     return [tuple(row.values()) for row in database.sql("FROM t ORDER BY ALL").to_arrow().to_pylist()]
 
 
+def test_replace_renews_its_lease_during_a_long_scan(database: varve.Database, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("varve._table_job._LEASE_MS", 5000)
+    table = database.get_table("t")
+    table.append({"delay_ms": [8000], "payload": [b"old"]})
+    # So many bytes are staged before the scan.
+    rows = {"delay_ms": [0] * 6000, "payload": [random.Random(index).randbytes(1000) for index in range(6000)]}
+    table.replace(rows, where="sleep_ms(delay_ms) IS NULL")
+    assert database.sql("SELECT count(*), max(delay_ms) FROM t").to_arrow().to_pylist() == [
+        {"count_star()": 6000, "max(delay_ms)": 0}
+    ]
+
+
 def create_rows(ids: range | list[int], value: int) -> pa.Table:
     return pa.table({"id": pa.array(ids, pa.int64()), "value": pa.array([value] * len(ids), pa.int64())})
 

@@ -166,8 +166,7 @@ class Append(TableJob):
             result = await self._finish_run(await self._send_staged_commit(handle))
             return result
         finally:
-            if result is None or result.replayed:
-                await self._abort_transaction(handle)
+            await self._end_transaction(handle, is_committed=result is not None and not result.replayed)
 
     async def _finish_run(self, response: Response) -> CommitResult:
         return await self._job.finish_run(self._request, response, self._has_same_rows)

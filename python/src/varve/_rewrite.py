@@ -156,14 +156,14 @@ class Rewrite(Change):
         if self._predicate is not None:
             # The scan of a cancelled call may still use the predicate.
             start_thread(self._close_predicate)
-        if self._handle is not None and not is_applied:
-            await self._abort_transaction(self._handle)
+        if self._handle is not None:
+            await self._end_transaction(self._handle, is_committed=is_applied)
 
     async def _start_over(self, state: TableState, rows: pa.Table | None, skipped_rows: bytes | None) -> None:
         """Discards all work, and encodes `rows` for the schema of `state`, but none if `skipped_rows` is unknown."""
         if (handle := self._handle) is not None:
             self._handle = None
-            await self._abort_transaction(handle)
+            await self._end_transaction(handle, is_committed=False)
         self._reset_work(TableState(version=-1))
         if rows is not None:
             rows = rows.slice(0, 0) if skipped_rows is None else _omit_rows(rows, skipped_rows)

@@ -1,6 +1,7 @@
 """The requests that all mutations of a typed table share."""
 
 import asyncio
+import contextlib
 import sys
 
 import xxhash
@@ -8,14 +9,15 @@ import xxhash
 from varve._columns import TableState
 from varve._job import Job
 from varve._scan import check_typed_table
-from varve.errors import NotFoundError, VersionExpiredError
+from varve.errors import NotFoundError, VarveError, VersionExpiredError
 from varve.v1.commit_pb2 import NewBlock, TableChange, TransactionHandle
 from varve.v1.read_pb2 import GetSnapshot, ListBlocks
 from varve.v1.service_pb2 import Request, Response
-from varve.v1.transaction_pb2 import AbortTransaction, BeginTransaction
+from varve.v1.transaction_pb2 import AbortTransaction, BeginTransaction, RenewTransaction
 
 UNREACHABLE_VERSION = (1 << 63) - 1
 _LEASE_MS = 300_000
+_RENEWALS_PER_LEASE = 5
 
 
 def add_staged_block(change: TableChange, block: NewBlock) -> None:
@@ -28,14 +30,29 @@ def add_staged_block(change: TableChange, block: NewBlock) -> None:
 class TableJob:
     _job: Job
     _table: str
+    _renewal: asyncio.Task[None] | None = None
 
     async def _begin_transaction(self) -> TransactionHandle:
+        """The lease is renewed until `_end_transaction`."""
         begin = Request(begin_transaction=BeginTransaction(lease_ms=_LEASE_MS))
         opened = (await self._send_transaction_call(begin)).transaction
-        return TransactionHandle(id=opened.id, owner=opened.owner)
+        handle = TransactionHandle(id=opened.id, owner=opened.owner)
+        self._renewal = asyncio.create_task(self._renew_lease(handle))
+        return handle
 
-    async def _abort_transaction(self, handle: TransactionHandle) -> None:
+    async def _renew_lease(self, handle: TransactionHandle) -> None:
+        while True:
+            await asyncio.sleep(_LEASE_MS / 1000 / _RENEWALS_PER_LEASE)
+            # The job's next call reports a lost lease.
+            with contextlib.suppress(VarveError):
+                await self._send_transaction_call(Request(renew_transaction=RenewTransaction(transaction=handle)))
+
+    async def _end_transaction(self, handle: TransactionHandle, *, is_committed: bool) -> None:
         """The lease expires if the abort fails. A cancellation neither waits for it nor hides a result."""
+        if self._renewal is not None:
+            self._renewal.cancel()
+        if is_committed:
+            return
         abort = Request(
             database=self._job.database,
             request_id=self._job.router.generate_request_id(),
