@@ -134,20 +134,20 @@ public final class Snapshot {
     public Iterable<BlockInfo> findBlocks(String table, Collection<Long> blockIds) {
         NavigableSet<Long> ids = new TreeSet<>(blockIds);
         return () -> Iterators.concat(new AbstractIterator<Iterator<BlockInfo>>() {
-            private long minId;
+            private long lastId;
 
             @Override
             protected @Nullable Iterator<BlockInfo> computeNext() {
-                Long firstId = ids.ceiling(minId);
+                Long firstId = ids.higher(lastId);
                 if (firstId == null) {
                     return endOfData();
                 }
                 List<BlockInfo> page = listBlocksFrom(table, firstId)
                         .limit(Math.min(Limits.MAX_PAGE_ENTRIES, ids.last() - firstId + 1))
                         .toList();
-                minId = page.isEmpty()
+                lastId = page.isEmpty()
                         ? Long.MAX_VALUE
-                        : page.get(page.size() - 1).getId() + 1;
+                        : page.get(page.size() - 1).getId();
                 return page.stream()
                         .filter(block -> ids.contains(block.getId()))
                         .iterator();

@@ -3,6 +3,7 @@ package io.varve.table;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.varve.client.BlockInfo;
 import io.varve.protocol.BlockHeader;
 import io.varve.protocol.Limits;
@@ -55,6 +56,13 @@ record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
             }
         }
         return metadata;
+    }
+
+    /** Returns {@code block}, whose metadata must be valid, with only the row count in it. */
+    static BlockInfo removeBounds(BlockInfo block) {
+        return BlockInfo.fromDescriptor(block.toDescriptor().toBuilder()
+                .setMetadata(ByteString.copyFrom(block.getMetadata(), 0, BlockHeader.BYTES))
+                .build());
     }
 
     static boolean hasHeader(ByteBuffer metadata) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -24,11 +25,11 @@ import io.varve.protocol.v1.EncodedRows;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PlanChanges;
 import io.varve.protocol.v1.PlanUpsert;
+import io.varve.protocol.v1.RowMarks;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.UpsertPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,8 +41,11 @@ import java.util.stream.Collectors;
  * {@link IllegalArgumentException} or {@link TableException} if its arguments are invalid.
  */
 public final class ChangePlanner {
-    /** The hash set of the keys while it grows, and their filter. */
-    private static final int HEAP_BYTES_PER_KEY = 80;
+    /** The objects of one block's entry in a plan. */
+    private static final int ENTRY_OVERHEAD_BYTES = 192;
+
+    /** An upsert reads this many candidates at a time, and keeps only those with one of its keys. */
+    private static final int CANDIDATE_BATCH_SIZE = 256;
 
     // A plan of changes ends after this many versions, or with the version in which it reaches one of these sizes.
     private static final int MAX_VERSION_COUNT = 2000;
@@ -57,11 +61,19 @@ public final class ChangePlanner {
                 "from_version is %s; expected one from 0 to to_version, %s",
                 fromVersion,
                 request.getToVersion());
-        long lastVersion = fromVersion + Math.min(MAX_VERSION_COUNT, request.getToVersion() - fromVersion);
+        TableChanges.History history = TableChanges.readHistory(
+                database,
+                request.getTable(),
+                fromVersion,
+                database.getSnapshot(fromVersion + Math.min(MAX_VERSION_COUNT, request.getToVersion() - fromVersion))
+                        .getVersion(),
+                WorkMeter.getMaxBytes() / 8);
+        long lastVersion = history.lastVersion();
         ChangePlan.Builder plan = ChangePlan.newBuilder().setLastVersion(lastVersion);
         TableChanges changes;
         try {
-            changes = TableChanges.open(database, request.getTable(), fromVersion, lastVersion)
+            changes = TableChanges.open(
+                            database, request.getTable(), fromVersion, database.getSnapshot(lastVersion), history)
                     .withoutValues();
         } catch (NotFoundException e) {
             // A later version may create the table.
@@ -97,7 +109,8 @@ public final class ChangePlanner {
                                     : ByteString.copyFrom(
                                             changed.rows().getStoredIndexes().toByteArray()))
                     .build();
-            WorkMeter.reserveBytes(entry.getSerializedSize());
+            WorkMeter.reserveBytes(
+                    ENTRY_OVERHEAD_BYTES + entry.getSelectedRows().size());
             planBytes += entry.getSerializedSize();
             readBytes += block.getUncompressedSize();
             plan.addBlocks(entry);
@@ -120,18 +133,20 @@ public final class ChangePlanner {
         TableChange.Builder change = plan.getChangeBuilder();
         change.getInsertionBuilder().addAllBounds(keyBounds);
         change.getNoInsertionBuilder().setSinceVersion(snapshot.getVersion()).addAllBounds(keyBounds);
-        Set<OrderedRows.NewRow> outdatedRows = new HashSet<>();
-        TableSnapshot.find(snapshot, request.getTable()).ifPresent(base -> {
-            checkArgument(
-                    request.getTableMetadata().equals(ByteString.copyFrom(base.getMetadata())),
-                    "table_metadata is not that of version %s",
-                    snapshot.getVersion());
-            outdatedRows.addAll(addReplacedRows(
-                    base,
-                    keys,
-                    () -> request.getMayMergeBlocks() && ScatteredBlocks.isUncontended(database, snapshot.getVersion()),
-                    plan));
-        });
+        Set<OrderedRows.NewRow> outdatedRows = TableSnapshot.find(snapshot, request.getTable())
+                .map(base -> {
+                    checkArgument(
+                            request.getTableMetadata().equals(ByteString.copyFrom(base.getMetadata())),
+                            "table_metadata is not that of version %s",
+                            snapshot.getVersion());
+                    return addReplacedRows(
+                            base,
+                            keys,
+                            () -> request.getMayMergeBlocks()
+                                    && ScatteredBlocks.isUncontended(database, snapshot.getVersion()),
+                            plan);
+                })
+                .orElse(Set.of());
         OrderedRows ordered = keys.getOrderedRows();
         if (ordered != null) {
             plan.setSkippedRows(
@@ -158,7 +173,6 @@ public final class ChangePlanner {
                 sources.size() == deletedRows.size(), "The table lacks one of the blocks %s", deletedRows.keySet());
         long keptCount = 0;
         for (BlockInfo source : sources) {
-            WorkMeter.reserveBytes(2L * source.getStoredSize());
             BitSet rows = requireNonNull(deletedRows.get(source.getId()));
             int rowCount = BlockStatistics.ofBlock(base.getName(), source).rowCount();
             checkArgument(
@@ -188,6 +202,7 @@ public final class ChangePlanner {
         BitSet rows = requireNonNull(deletedRows.get(blockId));
         if (merged.isEmpty() && rows.cardinality() <= Limits.MAX_DECLARED_ROWS_PER_COMMIT) {
             BlockInfo source = sources.get(0);
+            WorkMeter.reserveBytes(4L * Integer.BYTES * (rows.cardinality() + source.getMarkedRowCount()));
             BitSet storedRows = RowIndexes.toStored(rows, source.getMarkedRows());
             storedRows.stream().forEach(copy::addDeletedRows);
             new RowMoves()
@@ -218,15 +233,11 @@ public final class ChangePlanner {
         UpsertKeys keys = new UpsertKeys(written, stored, keyNames, orderName);
         for (ByteString rows : request.getKeyRowsList()) {
             checkArgument(listNames(rows).equals(names), "The streams of key_rows have different columns");
-            for (EncodedBlock block : RowCodec.encodeInTableTypes(schema, rows)) {
-                BlockStatistics statistics = BlockStatistics.parseMetadata(block.metadata);
-                WorkMeter.reserveBytes((long) HEAP_BYTES_PER_KEY * statistics.rowCount());
-                if (orderName != null) {
-                    WorkMeter.reserveBytes(block.content.length + (long) OrderedRows.KEY_BYTES * statistics.rowCount());
-                }
-                WorkMeter.recordWork(block.content.length);
-                keys.addKeys(block, statistics);
-            }
+            List<EncodedBlock> blocks = WorkMeter.runScoped(() -> RowCodec.encodeInTableTypes(schema, rows));
+            WorkMeter.reserveBytes(
+                    blocks.stream().mapToLong(block -> block.content.length).sum());
+            blocks.forEach(block -> keys.addKeys(block, BlockStatistics.parseMetadata(block.metadata)));
+            blocks.forEach(block -> WorkMeter.releaseBytes(block.content.length));
         }
         return keys;
     }
@@ -241,17 +252,23 @@ public final class ChangePlanner {
     private static Set<OrderedRows.NewRow> addReplacedRows(
             TableSnapshot base, UpsertKeys keys, BooleanSupplier mayMerge, UpsertPlan.Builder plan) {
         ScatteredBlocks scattered = new ScatteredBlocks(base);
-        List<BlockInfo> candidates = new ArrayList<>();
-        for (BlockInfo block : base.listBlocks(List.of())) {
-            BlockStatistics statistics = BlockStatistics.ofBlock(base.getName(), block);
-            scattered.addBlock(block, statistics);
-            if (keys.mayOverlap(statistics)) {
-                candidates.add(block);
-            }
-        }
         RewriteProgress progress = new RewriteProgress(base.getMetadata(), keys);
+        KeyLookup keyLookup = requireNonNull(progress.lookup);
+        Iterable<BlockInfo> overlapping = FluentIterable.from(base.streamBlocks())
+                .filter(block -> {
+                    BlockStatistics statistics = BlockStatistics.ofBlock(base.getName(), block);
+                    scattered.addBlock(block, statistics);
+                    return keys.mayOverlap(statistics);
+                })
+                .transform(block -> BlockMemory.reserveBlock(BlockStatistics.removeBounds(block)));
+        List<BlockInfo> candidates = new ArrayList<>();
+        for (List<BlockInfo> batch : Iterables.partition(overlapping, CANDIDATE_BATCH_SIZE)) {
+            List<BlockInfo> matching = keyLookup.selectMatchingBlocks(base, batch);
+            batch.forEach(BlockMemory::releaseBlock);
+            Iterables.addAll(candidates, BlockMemory.reserveEach(matching));
+        }
         progress.beginAttempt(candidates);
-        KeyLookup.Result lookup = requireNonNull(progress.lookup).findRows(base, candidates);
+        KeyLookup.Result lookup = keyLookup.findRows(base, candidates);
         progress.planMarks(base.getName(), lookup.replacedRows(), new MarkBudget());
         progress.checkOmittedColumns(base);
         List<BlockInfo> selected = scattered.selectBlocks();
@@ -268,11 +285,14 @@ public final class ChangePlanner {
                         < BlockStatistics.ofBlock(base.getName(), block).rowCount();
                 BlockRemoval.Builder removal = describeRemoval(block, progress);
                 plan.addRemovals(keepsRows ? removal : removal.clearDeletedRows());
+                WorkMeter.reserveBytes(
+                        ENTRY_OVERHEAD_BYTES + removal.getDeletedRows().size());
             } else if (!rows.isEmpty()) {
+                WorkMeter.reserveBytes(ENTRY_OVERHEAD_BYTES + 2L * Integer.BYTES * rows.cardinality());
                 plan.getChangeBuilder()
-                        .addMarksBuilder()
-                        .setBlockId(block.getId())
-                        .addAllRows(rows.stream().boxed().toList());
+                        .addMarks(RowMarks.newBuilder()
+                                .setBlockId(block.getId())
+                                .addAllRows(rows.stream().boxed().toList()));
             }
         }
         if (!merged.isEmpty()) {

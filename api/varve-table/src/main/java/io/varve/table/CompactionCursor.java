@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import io.varve.client.Database;
+import io.varve.protocol.runtime.WorkMeter;
 import java.util.OptionalLong;
 
 /**
@@ -37,8 +38,10 @@ public final class CompactionCursor {
         boolean isOlderWindow = isOlderWindowNext;
         // An older window that fails must not keep the newest blocks waiting.
         isOlderWindowNext = false;
-        BlockWindow window =
-                new BlockWindow(Math.max(minBlockId, isOlderWindow ? olderWindowId : newestWindowId), windowBlockCount);
+        BlockWindow window = new BlockWindow(
+                Math.max(minBlockId, isOlderWindow ? olderWindowId : newestWindowId),
+                windowBlockCount,
+                WorkMeter.getMaxBytes() / 8);
         CompactionStep step = CompactionStep.runStep(database, table, options, window);
         if (step.hasMore()) {
             return step;

@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import io.varve.client.Database;
+import io.varve.protocol.runtime.WorkMeter;
 import java.util.List;
 
 /**
@@ -10,7 +11,12 @@ import java.util.List;
  */
 public record CompactionStep(int removedBlockCount, int addedBlockCount, boolean hasMore) {
     static final int MAX_BLOCK_COUNT = 2000;
-    static final long MAX_UNCOMPRESSED_BYTES = 32 << 20;
+    private static final long MAX_UNCOMPRESSED_BYTES = 32 << 20;
+
+    /** Returns the uncompressed size of the blocks with which a step is full. */
+    static long getMaxBytes() {
+        return Math.min(MAX_UNCOMPRESSED_BYTES, WorkMeter.getMaxBytes() / 8);
+    }
 
     /** Rewrites the first blocks that a compaction of {@code table} selects. It throws what {@link Table#compactBlocks} does. */
     public static CompactionStep runStep(Database database, String table, WriteOptions options) {
@@ -20,7 +26,7 @@ public record CompactionStep(int removedBlockCount, int addedBlockCount, boolean
     static CompactionStep runStep(Database database, String table, WriteOptions options, BlockWindow window) {
         try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
             transaction.compactTables(List.of(table));
-            transaction.getRewriter().limitCompaction(MAX_BLOCK_COUNT, MAX_UNCOMPRESSED_BYTES);
+            transaction.getRewriter().limitCompaction(MAX_BLOCK_COUNT, getMaxBytes());
             transaction.getRewriter().setMergeWindow(window);
             RewriteResult result = transaction.commit(options);
             return new CompactionStep(

@@ -2,10 +2,10 @@ package io.varve.table;
 
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
+import io.varve.protocol.runtime.WorkMeter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Rewrites the blocks of one table whose marked rows only expired versions show, so that a retention policy erases those rows too. They are the
@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
  */
 public final class ExpiredMarks {
     private static final int WINDOW_BLOCK_COUNT = 10_000;
+
+    /** The heap of an id in a set, and in the listing of those blocks. */
+    private static final int BLOCK_ID_BYTES = 96;
 
     /** That of the last complete pass, and that with which the current one began. */
     private long finishedHorizon;
@@ -30,28 +33,27 @@ public final class ExpiredMarks {
             firstHorizon = horizon;
             nextBlockId = Math.max(1, minBlockId);
         }
-        List<BlockInfo> listed = TableSnapshot.find(database.getSnapshot(horizon), table)
-                .map(oldest -> oldest.listBlocksFrom(nextBlockId)
-                        .limit(WINDOW_BLOCK_COUNT)
-                        .toList())
-                .orElse(List.of());
-        Set<Long> markedIds = listed.stream()
-                .filter(block -> block.getMarkedRowCount() > 0)
-                .map(BlockInfo::getId)
-                .collect(Collectors.toSet());
-        long followingId = listed.size() == WINDOW_BLOCK_COUNT
-                ? listed.get(listed.size() - 1).getId() + 1
-                : 0;
+        Set<Long> markedIds = new HashSet<>();
+        long followingId = 0;
+        int listedCount = 0;
+        for (BlockInfo block : TableSnapshot.find(database.getSnapshot(horizon), table)
+                .map(oldest -> oldest.streamBlocksFrom(nextBlockId, WINDOW_BLOCK_COUNT))
+                .orElse(List.of())) {
+            if (block.getMarkedRowCount() > 0) {
+                WorkMeter.reserveBytes(BLOCK_ID_BYTES);
+                markedIds.add(block.getId());
+            }
+            followingId = ++listedCount == WINDOW_BLOCK_COUNT ? block.getId() + 1 : 0;
+        }
         Set<Long> selectedIds = new HashSet<>();
         long byteCount = 0;
         for (BlockInfo block : database.getSnapshot().findBlocks(table, markedIds)) {
-            if (selectedIds.size() == CompactionStep.MAX_BLOCK_COUNT
-                    || byteCount >= CompactionStep.MAX_UNCOMPRESSED_BYTES) {
+            if (selectedIds.size() == CompactionStep.MAX_BLOCK_COUNT || byteCount >= CompactionStep.getMaxBytes()) {
                 followingId = block.getId();
                 break;
             }
             selectedIds.add(block.getId());
-            byteCount += block.getUncompressedSize();
+            byteCount += block.getUncompressedSize() + BlockMemory.estimateBytes(block);
         }
         CompactionStep step = new CompactionStep(0, 0, followingId != 0);
         if (!selectedIds.isEmpty()) {

@@ -32,17 +32,21 @@ record JoinedRows(
     private static final int MAX_KEY_COUNT = 2000;
     private static final int MAX_KEY_LENGTH = 500;
 
+    /** The heap of a key in the set and in its filter, without its text. */
+    private static final int KEY_BYTES = 256;
+
     /** Returns a filter of only ranges, which may select more rows. */
     ScanFilter findRanges(TableSnapshot table, LongAdder scannedBytes) {
-        if (Iterables.size(Iterables.limit(rows.listBlocks(table), MIN_BLOCK_COUNT)) < MIN_BLOCK_COUNT) {
+        if (Iterables.size(Iterables.limit(rows.streamBlocks(table), MIN_BLOCK_COUNT)) < MIN_BLOCK_COUNT) {
             return ALL_ROWS;
         }
         TableSnapshot other = otherTable.get();
         List<BlockInfo> otherBlocks =
-                ImmutableList.copyOf(Iterables.limit(otherRows.listBlocks(other), MAX_OTHER_BLOCK_COUNT + 1));
+                ImmutableList.copyOf(Iterables.limit(otherRows.streamBlocks(other), MAX_OTHER_BLOCK_COUNT + 1));
         if (otherBlocks.size() > MAX_OTHER_BLOCK_COUNT) {
             return ALL_ROWS;
         }
+        otherBlocks.forEach(BlockMemory::reserveBlock);
         KeySet keys = new KeySet();
         otherRows.readColumn(
                 other, otherBlocks, other.getSchema().getColumn(otherColumn), scannedBytes, (array, results) -> {
@@ -56,8 +60,8 @@ record JoinedRows(
         // All keys of a dimension table usually match every row, and testing each row would only cost time.
         boolean isUseful = !otherRows.filter().equals(ALL_ROWS)
                 || Iterables.size(new PlanRows(new AllOf(List.of(rows.filter(), ranges)), rows.predicate())
-                                .listBlocks(table))
-                        < Iterables.size(rows.listBlocks(table));
+                                .streamBlocks(table))
+                        < Iterables.size(rows.streamBlocks(table));
         return isUseful ? ranges : ALL_ROWS;
     }
 
@@ -73,7 +77,9 @@ record JoinedRows(
                 hasUnknownKey = true;
                 return;
             }
-            keys.add(key);
+            if (keys.add(key) && !isRange) {
+                WorkMeter.reserveBytes(KEY_BYTES + (key instanceof String text ? 4L * text.length() : 0));
+            }
             isRange |= keys.size() > MAX_KEY_COUNT;
             if (isRange && keys.size() > 2) {
                 keys.subSet(keys.first(), false, keys.last(), false).clear();

@@ -2,6 +2,7 @@ package io.varve.table;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.protocol.runtime.WorkMeter;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -41,6 +42,13 @@ final class KeyBloomFilter {
     }
 
     private static int[] hashRows(List<ArrowArray> arrays, int rowCount) {
+        // The hashes, and a copy of one column.
+        WorkMeter.reserveTemporaryBytes(2L * Integer.BYTES * rowCount
+                + arrays.stream()
+                        .mapToLong(
+                                array -> rowCount == 0 ? 0 : array.getValues().limit())
+                        .max()
+                        .orElse(0));
         int[] hashes = new int[rowCount];
         for (ArrowArray array : arrays) {
             if (rowCount > 0 && !(array.getType() instanceof ArrowType.Bool)) {

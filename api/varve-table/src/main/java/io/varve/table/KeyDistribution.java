@@ -2,6 +2,7 @@ package io.varve.table;
 
 import static io.varve.table.RowBounds.KEY_ORDER;
 
+import io.varve.protocol.runtime.WorkMeter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +44,10 @@ final class KeyDistribution {
         /** A query of a smaller table gains little from skipping. */
         private static final long MIN_TABLE_BYTES = 4L * BlockBuilder.TARGET_BYTES;
 
+        private static final int COLUMN_OVERHEAD_BYTES = 160;
+
         private final List<Sample> samples = new ArrayList<>();
+        private long heapBytes;
         private @Nullable Sample pending;
         private long stride = 1;
         private long sampleIndex;
@@ -57,16 +61,36 @@ final class KeyDistribution {
                 return;
             }
             if (sampleIndex++ % stride == 0) {
+                WorkMeter.reserveBytes(estimateBytes(pending));
+                heapBytes += estimateBytes(pending);
                 samples.add(pending);
             }
             pending = null;
-            if (samples.size() == MAX_SAMPLE_COUNT) {
-                for (int index = 0; index < MAX_SAMPLE_COUNT / 2; index++) {
-                    samples.set(index, samples.get(2 * index));
-                }
-                samples.subList(MAX_SAMPLE_COUNT / 2, MAX_SAMPLE_COUNT).clear();
-                stride *= 2;
+            if (samples.size() == MAX_SAMPLE_COUNT
+                    || (heapBytes > WorkMeter.getMaxBytes() / 8 && samples.size() % 2 == 0)) {
+                halveSamples();
             }
+        }
+
+        private void halveSamples() {
+            int count = samples.size() / 2;
+            for (int index = 0; index < count; index++) {
+                long byteCount = estimateBytes(samples.get(2 * index + 1));
+                WorkMeter.releaseBytes(byteCount);
+                heapBytes -= byteCount;
+                samples.set(index, samples.get(2 * index));
+            }
+            samples.subList(count, samples.size()).clear();
+            stride *= 2;
+        }
+
+        private static long estimateBytes(Sample sample) {
+            return sample.bounds().keys().entrySet().stream()
+                    .mapToLong(column -> COLUMN_OVERHEAD_BYTES
+                            + column.getKey().length()
+                            + column.getValue().get(0).length
+                            + column.getValue().get(1).length)
+                    .sum();
         }
 
         KeyDistribution computeDistribution(String storedName) {

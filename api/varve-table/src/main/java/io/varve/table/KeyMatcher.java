@@ -54,6 +54,7 @@ sealed interface KeyMatcher {
     record Terms(boolean isUnion, List<KeyMatcher> terms) implements KeyMatcher {
         @Override
         public boolean mayMatch(BlockStatistics block) {
+            WorkMeter.recordWork(64L * terms.size());
             return isUnion
                     ? terms.stream().anyMatch(term -> term.mayMatch(block))
                     : terms.stream().allMatch(term -> term.mayMatch(block));
@@ -70,6 +71,7 @@ sealed interface KeyMatcher {
         public BitSet matchRows(DecodedBlock block) {
             BitSet rows = isUnion ? new BitSet() : selectAllRows(block);
             for (KeyMatcher term : terms) {
+                WorkMeter.recordWork(block.getRowCount());
                 if (isUnion) {
                     rows.or(term.matchRows(block));
                 } else if (!rows.isEmpty()) {

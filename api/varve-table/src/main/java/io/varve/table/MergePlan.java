@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.varve.client.BlockInfo;
+import io.varve.protocol.runtime.WorkMeter;
+import io.varve.protocol.v1.StoredRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,6 +75,11 @@ record MergePlan(List<BlockInfo> blocks, boolean addsAllColumns, boolean hasOthe
             }
         }
         for (List<BlockInfo> group : Lists.partition(unknown, PARALLEL_BLOCK_COUNT)) {
+            long fetchedBytes = group.stream()
+                    .mapToLong(block ->
+                            block.getHeadRange().map(StoredRange::getSize).orElse(block.getStoredSize()))
+                    .sum();
+            WorkMeter.reserveBytes(fetchedBytes);
             List<Supplier<List<Field>>> fields =
                     group.stream().map(base::fetchFields).toList();
             for (int index = 0; index < group.size(); index++) {
@@ -80,6 +87,7 @@ record MergePlan(List<BlockInfo> blocks, boolean addsAllColumns, boolean hasOthe
                         group.get(index),
                         computeLayout(base, group.get(index), fields.get(index).get()));
             }
+            WorkMeter.releaseBytes(fetchedBytes);
         }
         return layouts;
     }

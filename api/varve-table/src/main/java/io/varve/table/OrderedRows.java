@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +27,7 @@ final class OrderedRows {
     private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
     /** The heap of one key in {@link #newestRows}. */
-    static final int KEY_BYTES = 144;
+    private static final int KEY_BYTES = 144;
 
     /** The newest row of a key. {@code order} sorts like its value in the order column. */
     @SuppressWarnings("ArrayRecordComponent") // Each row has one instance, so the identity of the array suffices.
@@ -64,18 +65,22 @@ final class OrderedRows {
     }
 
     /** {@code keyHashes} has the key of each row of {@code block}, whose arrays are {@code columns}. */
-    void addBlock(EncodedBlock block, Map<String, ArrowArray> columns, List<HashValue128> keyHashes) {
+    void addBlock(EncodedBlock block, Map<String, ArrowArray> columns, Iterable<HashValue128> keyHashes) {
         ArrowArray orders = requireNonNull(columns.get(storedOrderName));
         IntFunction<byte[]> encoder = SortKeys.createRowEncoder(List.of(orders));
         supersededRows.add(new BitSet());
-        for (int row = 0; row < keyHashes.size(); row++) {
+        // The block, and the values of its order column again.
+        WorkMeter.reserveBytes(2L * block.content.length);
+        Iterator<HashValue128> hashes = keyHashes.iterator();
+        for (int row = 0; hashes.hasNext(); row++) {
             rowCount++;
             if (orders.isNull(row)) {
                 throw new TableException("Row %d of the upsert has a null in the order column '%s'"
                         .formatted(rowCount, orderColumn.name()));
             }
-            newestRows.merge(
-                    keyHashes.get(row), new NewRow(blocks.size(), row, encoder.apply(row)), this::keepNewerRow);
+            int keyCount = newestRows.size();
+            newestRows.merge(hashes.next(), new NewRow(blocks.size(), row, encoder.apply(row)), this::keepNewerRow);
+            WorkMeter.reserveBytes((long) KEY_BYTES * (newestRows.size() - keyCount));
         }
         blocks.add(block);
         contentBytes += block.content.length;

@@ -40,6 +40,9 @@ public final class PageReader {
     private final List<Column> columns;
     private final KeyMatcher filter;
 
+    /** On a small heap, a page ends earlier. Packing it takes several times its size. */
+    private final long maxPageBytes = WorkMeter.getMaxBytes() / 16;
+
     /** One block of the request. */
     public interface Source extends BlockAccess {
         /** Returns all stored bytes. */
@@ -114,7 +117,8 @@ public final class PageReader {
                 .toList();
         return awaitAll(heads).thenCompose(columnFetches -> {
             List<CompletableFuture<FetchedBlock>> fetches = new ArrayList<>();
-            for (long byteCount = 0; fetches.size() < blocks.size() && byteCount < MAX_FETCHED_BYTES; ) {
+            for (long byteCount = 0;
+                    fetches.size() < blocks.size() && byteCount < Math.min(MAX_FETCHED_BYTES, maxPageBytes); ) {
                 BlockSelection block = blocks.get(fetches.size());
                 Source source = sources.get(fetches.size());
                 Optional<ColumnFetch> columnFetch = columnFetches.get(fetches.size());
@@ -164,7 +168,7 @@ public final class PageReader {
         }
         PagePacker packer = new PagePacker(columns.size());
         int blockCount = 0;
-        while (blockCount < blocks.size() && packer.estimateBytes() < MAX_PACKED_BYTES) {
+        while (blockCount < blocks.size() && packer.estimateBytes() < Math.min(MAX_PACKED_BYTES, maxPageBytes)) {
             readBlock(blocks.get(blockCount++), this::readFlatColumns).ifPresent(packer::addRows);
         }
         return packer.buildPage().setPackedBlockCount(blockCount).build();

@@ -6,6 +6,7 @@ import io.varve.client.Job;
 import io.varve.client.Savepoint;
 import io.varve.client.Transaction;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.runtime.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -38,6 +39,7 @@ final class PendingBlocks implements AutoCloseable {
     private final NavigableMap<Integer, Savepoint> savepoints = new TreeMap<>();
 
     private @Nullable Transaction transaction;
+    private long reservedBytes;
 
     PendingBlocks(Job job) {
         database = job.getDatabase();
@@ -135,6 +137,10 @@ final class PendingBlocks implements AutoCloseable {
     }
 
     private void addBlock(TableBlock added) {
+        // The content and its frame. A task's client stages no more than the limit at a time.
+        long byteCount = Math.min(2L * added.block().content.length, WorkMeter.getMaxBytes() / 4 - reservedBytes);
+        WorkMeter.reserveBytes(byteCount);
+        reservedBytes += byteCount;
         unstagedBlocks.add(added);
         if (transaction == null) {
             if (unstagedBlocks.size() == 1

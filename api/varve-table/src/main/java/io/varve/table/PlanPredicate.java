@@ -4,6 +4,10 @@ import static io.varve.table.PlanExpressions.getArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.varve.protocol.runtime.WorkMeter;
 import java.util.List;
 import java.util.Optional;
@@ -62,13 +66,10 @@ sealed interface PlanPredicate {
                                         Result.UNKNOWN,
                                         Result.FALSE)));
             case "COMPARE_IN" ->
-                new Terms(
-                        true,
-                        arguments.stream()
-                                .skip(1)
-                                .map(value ->
-                                        parseComparison(first, value, input, Result.FALSE, Result.TRUE, Result.FALSE))
-                                .toList());
+                uniteEqualities(arguments.stream()
+                        .skip(1)
+                        .map(value -> parseComparison(first, value, input, Result.FALSE, Result.TRUE, Result.FALSE))
+                        .toList());
             default -> new Unknown();
         };
     }
@@ -79,7 +80,25 @@ sealed interface PlanPredicate {
     /** Returns whether any row can be proven to match. */
     boolean canProveMatch();
 
+    /** Names a column once for each comparison that {@link #testRow} makes. */
     Stream<String> listColumns();
+
+    /** Returns the union of {@code terms}, each of which is {@link Unknown} or compares one column for equality. */
+    private static PlanPredicate uniteEqualities(List<PlanPredicate> terms) {
+        List<Comparison> comparisons = ImmutableList.copyOf(Iterables.filter(terms, Comparison.class));
+        if (comparisons.isEmpty()
+                || comparisons.stream()
+                                .map(term -> term.bound().getClass())
+                                .distinct()
+                                .count()
+                        > 1) {
+            return new Terms(true, terms);
+        }
+        Membership membership = new Membership(
+                comparisons.get(0).column(),
+                ImmutableSortedSet.copyOf(PlanValues::compareValues, Lists.transform(comparisons, Comparison::bound)));
+        return comparisons.size() == terms.size() ? membership : new Terms(true, List.of(membership, new Unknown()));
+    }
 
     private static PlanPredicate parseComparison(
             JsonNode value, JsonNode constant, JsonNode input, Result ifLess, Result ifEqual, Result ifGreater) {
@@ -120,6 +139,33 @@ sealed interface PlanPredicate {
             return value == null || value.getClass() != bound.getClass()
                     ? Result.UNKNOWN
                     : results.get(1 + Integer.signum(PlanValues.compareValues(value, bound)));
+        }
+
+        @Override
+        public boolean canProveMatch() {
+            return true;
+        }
+
+        @Override
+        public Stream<String> listColumns() {
+            return Stream.of(column);
+        }
+    }
+
+    /** All {@code values} have one class. */
+    record Membership(String column, ImmutableSortedSet<Object> values) implements PlanPredicate {
+        @Override
+        public Result testRow(Function<String, ArrowArray> columns, int row) {
+            ArrowArray array = columns.apply(column);
+            if (array.isNull(row)) {
+                return Result.FALSE;
+            }
+            WorkMeter.recordWork(0);
+            Object value = PlanValues.readValue(array, row);
+            if (value == null || value.getClass() != values.first().getClass()) {
+                return Result.UNKNOWN;
+            }
+            return values.contains(value) ? Result.TRUE : Result.FALSE;
         }
 
         @Override

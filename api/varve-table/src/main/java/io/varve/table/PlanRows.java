@@ -8,6 +8,7 @@ import io.varve.client.BlockInfo;
 import io.varve.protocol.runtime.WorkMeter;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
@@ -24,12 +25,16 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 record PlanRows(ScanFilter filter, PlanPredicate predicate) {
     static final PlanRows ALL = new PlanRows(ScanFilter.ALL_ROWS, new PlanPredicate.Terms(false, List.of()));
 
-    /** Returns the blocks of {@code table} that may have such a row. */
-    Iterable<BlockInfo> listBlocks(TableSnapshot table) {
+    /** Beyond this many comparisons for each row of a block, testing its rows costs more than skipping blocks saves. */
+    private static final int COMPARISONS_PER_ROW = 8;
+
+    private static final int COMPARISONS_PER_BLOCK = 100_000;
+
+    /** Returns the blocks of {@code table} that may have such a row, like {@link TableSnapshot#streamBlocks()}. */
+    Iterable<BlockInfo> streamBlocks(TableSnapshot table) {
         KeyMatcher matcher = compileFilter(table);
         return Iterables.filter(
-                table.listBlocks(List.of()),
-                block -> matcher.mayMatch(BlockStatistics.ofBlock(table.getName(), block)));
+                table.streamBlocks(), block -> matcher.mayMatch(BlockStatistics.ofBlock(table.getName(), block)));
     }
 
     /** Passes {@code column} of each of {@code blocks} to {@code consumer}, with the predicate's result for each index. */
@@ -50,9 +55,14 @@ record PlanRows(ScanFilter filter, PlanPredicate predicate) {
                             VectorSchemaRoot rows = block.readRows(columns, allocator)) {
                         Map<String, ArrowArray> arrays = Map.copyOf(Maps.transformValues(
                                 Maps.uniqueIndex(rows.getFieldVectors(), FieldVector::getName), ArrowArray::ofVector));
+                        AtomicLong remainingTestCount =
+                                new AtomicLong((COMPARISONS_PER_BLOCK + (long) COMPARISONS_PER_ROW * rows.getRowCount())
+                                        / Math.max(1, predicate.listColumns().count()));
                         consumer.accept(
                                 requireNonNull(arrays.get(column.name())),
-                                row -> predicate.testRow(name -> requireNonNull(arrays.get(name)), row));
+                                row -> remainingTestCount.getAndDecrement() > 0
+                                        ? predicate.testRow(name -> requireNonNull(arrays.get(name)), row)
+                                        : PlanPredicate.Result.UNKNOWN);
                     }
                 });
             }

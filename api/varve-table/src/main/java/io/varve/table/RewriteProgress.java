@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What the attempts of a transaction have found out about the blocks of one table, under one schema. All row indexes are stored ones. */
@@ -37,7 +37,7 @@ final class RewriteProgress {
     // These describe the version of the current attempt.
     private Map<Long, BlockInfo> candidates = Map.of();
     private Map<Long, BitSet> replacedRows = Map.of();
-    private final Map<Long, BitSet> marks = new TreeMap<>();
+    private final Set<Long> markedBlockIds = new TreeSet<>();
 
     RewriteProgress(byte[] metadata, @Nullable UpsertKeys keys) {
         this.metadata = metadata;
@@ -64,7 +64,7 @@ final class RewriteProgress {
      */
     void planMarks(String table, Map<Long, BitSet> rowsByBlockId, MarkBudget budget) {
         replacedRows = rowsByBlockId;
-        marks.clear();
+        markedBlockIds.clear();
         List<BlockInfo> blocks = rowsByBlockId.keySet().stream()
                 .filter(blockId -> !removals.containsKey(blockId))
                 .map(this::getCandidate)
@@ -74,7 +74,7 @@ final class RewriteProgress {
             BitSet rows = getReplacedRows(block.getId());
             if (rows.cardinality() < BlockStatistics.ofBlock(table, block).rowCount()
                     && budget.tryAddVector(block.getMarkedRowCount() + rows.cardinality())) {
-                marks.put(block.getId(), rows);
+                markedBlockIds.add(block.getId());
             } else {
                 seenBlocks.remove(block.getId());
             }
@@ -87,7 +87,7 @@ final class RewriteProgress {
 
     /** Returns whether the upsert replaces rows of a block without marking them. */
     boolean needsRewrite(long blockId) {
-        return replacedRows.containsKey(blockId) && !marks.containsKey(blockId);
+        return replacedRows.containsKey(blockId) && !markedBlockIds.contains(blockId);
     }
 
     /** Records that a filter deletes {@code rows}, so the upsert need not have all of their columns. */
@@ -115,7 +115,7 @@ final class RewriteProgress {
     void removeBlock(BlockInfo block, BitSet deletedRows) {
         seenBlocks.put(block.getId(), block);
         removals.put(block.getId(), new Removal(block, deletedRows));
-        marks.remove(block.getId());
+        markedBlockIds.remove(block.getId());
     }
 
     void forgetBlock(long blockId) {
@@ -156,12 +156,15 @@ final class RewriteProgress {
     }
 
     long countMarkedRows() {
-        return marks.values().stream().mapToLong(BitSet::cardinality).sum();
+        return markedBlockIds.stream()
+                .map(this::getReplacedRows)
+                .mapToLong(BitSet::cardinality)
+                .sum();
     }
 
     void addChanges(String table, CommitBuilder commit) {
         removals.keySet().forEach(blockId -> commit.removeBlock(table, getCandidate(blockId)));
-        marks.forEach((blockId, rows) -> commit.markRows(table, blockId, rows));
+        markedBlockIds.forEach(blockId -> commit.markRows(table, blockId, getReplacedRows(blockId)));
     }
 
     /** Counts the rows that {@link #declareDeletedRows} lists. */

@@ -2,10 +2,8 @@ package io.varve.table;
 
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.table.CompactionPlan.Group;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.NullVector;
@@ -21,7 +19,6 @@ final class RowCopier implements AutoCloseable {
     private final TableSnapshot base;
     private final Consumer<EncodedBlock> consumer;
     private final BufferAllocator allocator = MeteredAllocator.createAllocator(Long.MAX_VALUE);
-    private final Queue<EncodedBlock> encodedBlocks = new ArrayDeque<>();
     private Group group = new Group(List.of(), false, List.of());
     private @Nullable BlockWriter writer;
     private @Nullable TableSchema writerSchema;
@@ -40,7 +37,7 @@ final class RowCopier implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality") // A group may have thousands of blocks to compare.
     void copyRowsExcept(RowBlock block, Group blockGroup, BitSet omittedRows) {
         block.awaitFetch();
-        runComputation(() -> {
+        WorkMeter.runComputation(() -> {
             if (blockGroup != group) {
                 endBlock();
                 group = blockGroup;
@@ -65,7 +62,7 @@ final class RowCopier implements AutoCloseable {
     }
 
     void flushBlocks() {
-        runComputation(this::closeWriter);
+        WorkMeter.runComputation(this::closeWriter);
     }
 
     @Override
@@ -77,14 +74,6 @@ final class RowCopier implements AutoCloseable {
             writer.close();
         }
         allocator.close();
-    }
-
-    private void runComputation(Runnable computation) {
-        WorkMeter.runComputation(computation);
-        for (EncodedBlock block = encodedBlocks.poll(); block != null; block = encodedBlocks.poll()) {
-            consumer.accept(block);
-            WorkMeter.releaseBytes(block.content.length);
-        }
     }
 
     /** Returns the indexes of the columns that the copy of {@code rows} has. */
@@ -180,13 +169,12 @@ final class RowCopier implements AutoCloseable {
     }
 
     private void addBlock(EncodedBlock block) {
-        if (!WorkMeter.isMetered()) {
-            // The end of a sort yields all blocks of a table.
-            consumer.accept(block);
-            return;
+        if (WorkMeter.isMetered()) {
+            // The client would compress it on its own threads.
+            block.compressAhead();
         }
-        // The client would compress it on its own threads. A metered computation must not wait for the consumer.
-        block.compressAhead();
-        encodedBlocks.add(block);
+        // The consumer reserves what it keeps.
+        WorkMeter.releaseBytes(block.content.length);
+        WorkMeter.runBlockingCall(() -> consumer.accept(block));
     }
 }

@@ -109,7 +109,7 @@ final class RowSelector {
                 hashes.hashRows(block, newer, (hash, index) -> newerRows.add(hash));
             }
         }
-        HashCounts selectedRows = new HashCounts(selectedHashes.build());
+        HashCounts selectedRows = HashCounts.copyOf(selectedHashes.build());
         long firstCopyId = change.firstBlockId() + change.insertedBlockCount();
         for (RowBlock block : readCandidates(after, blockId -> blockId >= firstCopyId)) {
             BitSet copies = new BitSet();

@@ -45,8 +45,12 @@ final class RowSorter implements AutoCloseable {
     private static final int ROW_BYTES = 72;
 
     /** Recording the positions takes 8 bytes for each row. */
-    private static final long MAX_RECORDED_ROW_COUNT =
-            Math.min(Integer.MAX_VALUE - 8, Runtime.getRuntime().maxMemory() / 64);
+    private final long maxRecordedRowCount = Math.min(
+            Integer.MAX_VALUE - 8,
+            (WorkMeter.isMetered()
+                            ? WorkMeter.getMaxBytes()
+                            : Runtime.getRuntime().maxMemory())
+                    / 64);
 
     private final TableSchema schema;
     private final int[] keyIndexes;
@@ -134,9 +138,9 @@ final class RowSorter implements AutoCloseable {
 
     /** A node's share for one database is smaller than a client's heap. */
     static long getDefaultRunBytes() {
-        return Math.min(
-                WorkMeter.isMetered() ? 64 << 20 : 256 << 20,
-                Runtime.getRuntime().maxMemory() / 16);
+        return WorkMeter.isMetered()
+                ? Math.min(64 << 20, WorkMeter.getMaxBytes() / 8)
+                : Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
     }
 
     /** Copies {@code source}, which has the layouts of the schema. */
@@ -167,7 +171,10 @@ final class RowSorter implements AutoCloseable {
 
     /** Passes all rows to the consumer. */
     void flushRows() {
-        positions = addedRowCount <= MAX_RECORDED_ROW_COUNT ? new int[(int) addedRowCount] : null;
+        if (addedRowCount <= maxRecordedRowCount) {
+            WorkMeter.reserveBytes(Integer.BYTES * addedRowCount);
+            positions = new int[(int) addedRowCount];
+        }
         if (runs.isEmpty()) {
             Arrays.stream(sortRun(consumer)).forEach(this::recordPosition);
         } else {
@@ -249,7 +256,7 @@ final class RowSorter implements AutoCloseable {
         List.copyOf(batches).forEach(this::releaseBatch);
         rows.clear();
         runBytes = 0;
-        return addedRowCount <= MAX_RECORDED_ROW_COUNT
+        return addedRowCount <= maxRecordedRowCount
                 ? Arrays.stream(sorted).mapToInt(row -> row.ordinal).toArray()
                 : new int[0];
     }

@@ -32,7 +32,7 @@ final class ScatteredBlocks {
     void addBlock(BlockInfo block, BlockStatistics statistics) {
         sampler.addBlock(statistics, block.getUncompressedSize());
         if (block.getUncompressedSize() < MAX_BLOCK_BYTES && smallBlocks.size() < MAX_LISTED_COUNT) {
-            smallBlocks.add(block);
+            smallBlocks.add(BlockMemory.reserveBlock(block));
         }
     }
 

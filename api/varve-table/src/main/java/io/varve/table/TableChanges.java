@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import io.varve.client.BlockInfo;
 import io.varve.client.ChangeFeed;
@@ -18,13 +17,12 @@ import io.varve.table.ChangedRows.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /**
  * The rows of a typed table that a range of versions inserted and deleted. Applying them in order to the table of the first version gives
@@ -39,8 +37,13 @@ public final class TableChanges implements Iterable<ChangedRows> {
     /** One listing serves consecutive appends of up to this many blocks. */
     private static final int MAX_BATCH_BLOCK_COUNT = 10_000;
 
-    /** While the hashes are sorted. On a node it stays reserved until the request ends. */
-    private static final int HEAP_BYTES_PER_HASH = 24;
+    /** The heap of a version's change and of its step, and that of each block id in them and in the listing of those blocks. */
+    private static final int CHANGE_BYTES = 512;
+
+    private static final int BLOCK_ID_BYTES = 96;
+
+    /** A table's changes by version, up to and including {@code lastVersion}. */
+    record History(Map<Long, VersionInfo.Change> changes, long lastVersion) {}
 
     private final Database database;
     private final long fromVersion;
@@ -91,15 +94,24 @@ public final class TableChanges implements Iterable<ChangedRows> {
                 "The first version is %s; expected one from 0 to the last version, %s",
                 fromVersion,
                 to.getVersion());
-        Map<Long, VersionInfo.Change> history = readHistory(database, table, fromVersion, to.getVersion());
-        VersionInfo.Change first = history.get(fromVersion + 1);
+        return open(
+                database,
+                table,
+                fromVersion,
+                to,
+                readHistory(database, table, fromVersion, to.getVersion(), Long.MAX_VALUE));
+    }
+
+    /** {@code history} ends with the version of {@code to}. */
+    static TableChanges open(Database database, String table, long fromVersion, Snapshot to, History history) {
+        VersionInfo.Change first = history.changes().get(fromVersion + 1);
         if (first != null && !isAppend(first) && !first.rowsUnchanged()) {
             // Fails before any row is returned.
             database.getSnapshot(fromVersion);
         }
         TableSnapshot last = TableSnapshot.open(to, table);
         List<Column> columns = last.getSchema().columns();
-        return new TableChanges(database, fromVersion, last, history, columns, columns);
+        return new TableChanges(database, fromVersion, last, history.changes(), columns, columns);
     }
 
     /**
@@ -153,12 +165,16 @@ public final class TableChanges implements Iterable<ChangedRows> {
         return restore.restoredTables().isEmpty() ? "restored the database" : "restored the table";
     }
 
-    /** A feed fails on an expired version or a dropped database, which a listing would omit. */
-    private static Map<Long, VersionInfo.Change> readHistory(
-            Database database, String table, long fromVersion, long toVersion) {
+    /**
+     * Reads and reserves the changes up to {@code toVersion}, or up to the one with which their heap reaches {@code maxBytes}. A feed fails on an
+     * expired version or a dropped database, which a listing would omit.
+     */
+    static History readHistory(Database database, String table, long fromVersion, long toVersion, long maxBytes) {
+        long heapBytes = 0;
         Map<Long, VersionInfo.Change> history = Maps.newLinkedHashMap();
         ChangeFeed feed = database.watch(fromVersion);
-        for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < toVersion; ) {
+        for (Iterator<VersionInfo> versions = feed.iterator();
+                feed.getLastVersion() < toVersion && heapBytes < maxBytes; ) {
             VersionInfo version = versions.next();
             if (version.restoresTable(table)) {
                 throw new TableResetException(
@@ -173,11 +189,23 @@ public final class TableChanges implements Iterable<ChangedRows> {
                         throw new TableResetException(
                                 table, version.version(), (change.dropped() ? "dropped" : "truncated") + " the table");
                     }
+                    WorkMeter.reserveBytes(estimateBytes(change));
+                    heapBytes += estimateBytes(change);
                     history.put(version.version(), change);
                 }
             }
         }
-        return history;
+        return new History(history, feed.getLastVersion());
+    }
+
+    private static long estimateBytes(VersionInfo.Change change) {
+        long blockCount = (long) change.addedBlockCount()
+                + change.removedBlockIds().size()
+                + change.markedBlockIds().size()
+                + change.deletedRows().size();
+        long rowCount =
+                change.deletedRows().values().stream().mapToLong(List::size).sum();
+        return CHANGE_BYTES + BLOCK_ID_BYTES * blockCount + 2 * Integer.BYTES * rowCount;
     }
 
     private static boolean isAppend(VersionInfo.Change change) {
@@ -218,36 +246,18 @@ public final class TableChanges implements Iterable<ChangedRows> {
         Snapshot after = database.getSnapshot(version);
         int newCount = change.removedBlockIds().isEmpty() ? change.addedBlockCount() : change.insertedBlockCount();
         boolean isDeclared = !change.deletedRows().isEmpty();
-        List<Column> allColumns = getSchema().columns();
-        Iterable<RowBlock> copies = readBlocks(
-                after, isDeclared ? List.of() : listAddedIds(change, newCount, change.addedBlockCount()), allColumns);
-        // Without a declaration, only the values tell which rows are copies. Equal rows are interchangeable.
-        RowHashes hashes = new RowHashes();
-        LongStream.Builder copiedHashes = LongStream.builder();
-        for (RowBlock block : copies) {
-            WorkMeter.reserveBytes((long) HEAP_BYTES_PER_HASH * block.getRowCount());
-            hashes.hashRows(block, selectAllRows(block), (hash, index) -> copiedHashes.add(hash.getAsLong()));
-        }
-        HashCounts unmatched = new HashCounts(copiedHashes.build());
+        // Without a declaration, only the values tell which rows are copies.
+        RowComparison.Side removed = new RowComparison.Side(last.withSnapshot(before), change.removedBlockIds());
+        RowComparison.Side copies = new RowComparison.Side(
+                last.withSnapshot(after),
+                isDeclared ? List.of() : listAddedIds(change, newCount, change.addedBlockCount()));
+        RowComparison.pairRows(removed, copies);
         Iterable<RowBlock> deleted = Iterables.concat(
                 readMarkedRows(before, after, change.markedBlockIds()),
-                isDeclared
-                        ? readDeclaredRows(before, change.deletedRows())
-                        : Iterables.transform(
-                                readBlocks(
-                                        before,
-                                        change.removedBlockIds(),
-                                        unmatched.isEmpty() ? deleteColumns : allColumns),
-                                block -> unmatched.isEmpty()
-                                        ? block
-                                        : selectRows(block, hashes, hash -> !unmatched.removeHash(hash))));
-        // This iteration starts after that of the removed blocks.
-        Iterable<RowBlock> inserted = () -> Iterators.concat(
-                readBlocks(after, listAddedIds(change, 0, newCount), insertColumns)
-                        .iterator(),
-                Iterators.transform(
-                        (unmatched.isEmpty() ? List.<RowBlock>of() : copies).iterator(),
-                        block -> selectRows(block, hashes, unmatched::removeHash)));
+                isDeclared ? readDeclaredRows(before, change.deletedRows()) : removed.readUnpairedRows(deleteColumns));
+        Iterable<RowBlock> inserted = Iterables.concat(
+                readBlocks(after, listAddedIds(change, 0, newCount), insertColumns),
+                copies.readUnpairedRows(insertColumns));
         StoredSchema deleteSchema = last.getStoredSchema().retainStoredColumns(deleteColumns);
         return Iterables.concat(
                 Iterables.transform(
@@ -256,11 +266,14 @@ public final class TableChanges implements Iterable<ChangedRows> {
     }
 
     private Iterable<RowBlock> readMarkedRows(Snapshot before, Snapshot after, List<Long> blockIds) {
-        Map<Long, BlockInfo> marked = Maps.uniqueIndex(after.findBlocks(last.getName(), blockIds), BlockInfo::getId);
+        Map<Long, RowSet> marked = new HashMap<>();
+        for (BlockInfo block : last.withSnapshot(after).streamBlocks(blockIds)) {
+            marked.put(block.getId(), RowSet.copyOf(block.getMarkedRows()));
+        }
         return readDeletedRows(
                 before,
                 blockIds,
-                block -> requireNonNull(marked.get(block.getId())).getMarkedRows());
+                block -> requireNonNull(marked.get(block.getId())).toBitSet());
     }
 
     /** The leader does not compare the declared indexes with the row counts. */
@@ -288,18 +301,5 @@ public final class TableChanges implements Iterable<ChangedRows> {
 
     private static Collection<Long> listAddedIds(VersionInfo.Change change, int startIndex, int endIndex) {
         return ContiguousSet.closedOpen(change.firstBlockId() + startIndex, change.firstBlockId() + endIndex);
-    }
-
-    private static RowBlock selectRows(RowBlock block, RowHashes hashes, LongPredicate isSelected) {
-        BitSet selected = new BitSet();
-        hashes.hashRows(
-                block, selectAllRows(block), (hash, index) -> selected.set(index, isSelected.test(hash.getAsLong())));
-        return block.selectRows(selected);
-    }
-
-    private static BitSet selectAllRows(RowBlock block) {
-        BitSet rows = new BitSet();
-        rows.set(0, block.getRowCount());
-        return rows;
     }
 }

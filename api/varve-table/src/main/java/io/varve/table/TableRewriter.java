@@ -178,7 +178,10 @@ final class TableRewriter {
                 .removeIf(entry -> !Arrays.equals(
                         entry.getValue().metadata,
                         requireNonNull(entry.getKey().getBase()).getMetadata()));
-        Map<TableEdit, List<BlockInfo>> candidates = listCandidates(edits, keepsNewRows);
+        Map<TableEdit, List<BlockInfo>> candidates = attemptCount == 1
+                ? listCandidates(edits, keepsNewRows)
+                // A later listing replaces the first, whose reservation stands for it.
+                : WorkMeter.runScoped(() -> listCandidates(edits, keepsNewRows));
         Map<TableEdit, KeyLookup.Result> lookups = new HashMap<>();
         candidates.forEach((edit, listed) -> {
             RewriteProgress progress = getProgress(edit);
@@ -451,10 +454,6 @@ final class TableRewriter {
                 .flatMap(group -> group.blocks().stream())
                 .toList();
         hasReadBlocks |= !sources.isEmpty();
-        // The fetched blocks, and about as many bytes of staged copies.
-        long storedBytes =
-                2 * sources.stream().mapToLong(BlockInfo::getStoredSize).sum();
-        WorkMeter.reserveBytes(storedBytes);
         Map<Long, Group> groupsByBlockId = new HashMap<>();
         segment.groups.forEach(group -> group.blocks().forEach(block -> groupsByBlockId.put(block.getId(), group)));
         try (RowCopier copier = new RowCopier(base, block -> blocks.addCopy(base.getName(), block))) {
@@ -467,8 +466,6 @@ final class TableRewriter {
             }
             copier.flushBlocks();
             segment.positions = Optional.of(copier.getPositions());
-        } finally {
-            WorkMeter.releaseBytes(storedBytes);
         }
     }
 

@@ -17,7 +17,10 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches and decompresses blocks in parallel, ahead of the consumer, and returns them in order. */
+/**
+ * Fetches and decompresses blocks in parallel, ahead of the consumer, and returns them in order. Under a {@link WorkMeter}, each block is reserved
+ * from before its fetch until the consumer asks for the next one.
+ */
 final class TableScan extends AbstractIterator<RowBlock> {
     private static final int MAX_WINDOW_BLOCKS = 256;
     private static final long MAX_STORED_BYTES =
@@ -27,6 +30,12 @@ final class TableScan extends AbstractIterator<RowBlock> {
 
     /** An engine runs a scan on each core, whatever its heap, so those scans share these bytes. */
     private static final long MAX_SHARED_STORED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    /** A node reserves the window, so a smaller one lets more plans run at once. */
+    private static final long MAX_METERED_BYTES = 32 << 20;
+
+    /** The heap of a fetch besides the block's bytes. */
+    private static final int FETCH_OVERHEAD_BYTES = 4 << 10;
 
     /** The unfinished scans of splits. Nothing closes an abandoned scan, so it leaves when its blocks are collected. */
     private static final Set<TableScan> SPLIT_SCANS =
@@ -44,7 +53,9 @@ final class TableScan extends AbstractIterator<RowBlock> {
     private final Queue<BlockSource> fetches = new ArrayDeque<>();
     private final Queue<BlockSource> decompressions = new ArrayDeque<>();
     private @Nullable Function<BlockInfo, BitSet> rowSelector;
+    private final boolean isMetered = WorkMeter.isMetered();
     private long storedBytes;
+    private long returnedBytes;
     private long uncompressedBytes;
 
     TableScan(
@@ -57,7 +68,8 @@ final class TableScan extends AbstractIterator<RowBlock> {
             LongAdder fetchedBytes,
             boolean decompressesAhead) {
         this.decompressesAhead = decompressesAhead;
-        this.filter = filter;
+        // The probe would decompress blocks on other threads, which escape the meter.
+        this.filter = isMetered ? KeyMatcher.ALL_ROWS : filter;
         this.fetchedBytes = fetchedBytes;
         this.columnNames = columnNames;
         storedNames = columnNames.stream()
@@ -78,7 +90,8 @@ final class TableScan extends AbstractIterator<RowBlock> {
 
     @Override
     protected @Nullable RowBlock computeNext() {
-        long maxStoredBytes = MAX_STORED_BYTES;
+        WorkMeter.releaseBytes(returnedBytes);
+        long maxStoredBytes = isMetered ? Math.min(MAX_METERED_BYTES, WorkMeter.getMaxBytes() / 16) : MAX_STORED_BYTES;
         if (!decompressesAhead) {
             SPLIT_SCANS.add(this);
             maxStoredBytes = Math.min(maxStoredBytes, 1 + MAX_SHARED_STORED_BYTES / Math.max(1, SPLIT_SCANS.size()));
@@ -87,12 +100,13 @@ final class TableScan extends AbstractIterator<RowBlock> {
                 && storedBytes < maxStoredBytes
                 && blocks.hasNext()) {
             BlockInfo block = blocks.next();
+            WorkMeter.reserveBytes(weighBlock(block));
             fetches.add(new BlockSource(block, startFetch(block)));
-            storedBytes += block.getStoredSize();
+            storedBytes += weighBlock(block);
         }
         while (uncompressedBytes < MAX_UNCOMPRESSED_BYTES && !fetches.isEmpty()) {
             BlockSource block = fetches.remove();
-            if (decompressesAhead && !columnNames.isEmpty() && !WorkMeter.isMetered()) {
+            if (decompressesAhead && !columnNames.isEmpty() && !isMetered) {
                 block.decodeAhead(fetched -> findOmittedRows(block.getInfo(), fetched.matchingRows()));
             }
             decompressions.add(block);
@@ -103,12 +117,21 @@ final class TableScan extends AbstractIterator<RowBlock> {
             SPLIT_SCANS.remove(this);
             return endOfData();
         }
-        storedBytes -= block.getInfo().getStoredSize();
+        returnedBytes = weighBlock(block.getInfo());
+        storedBytes -= returnedBytes;
         uncompressedBytes -= block.getInfo().getUncompressedSize();
         BitSet matchingRows = filter.isSelective()
                 ? block.awaitFetch().map(FetchedContent::matchingRows).orElse(null)
                 : null;
         return new RowBlock(table, schema, columnNames, block, findOmittedRows(block.getInfo(), matchingRows));
+    }
+
+    private long weighBlock(BlockInfo block) {
+        if (!isMetered) {
+            return block.getStoredSize();
+        }
+        return BlockMemory.estimateBytes(block)
+                + (columnNames.isEmpty() ? 0 : FETCH_OVERHEAD_BYTES + block.getStoredSize());
     }
 
     private BitSet findOmittedRows(BlockInfo block, @Nullable BitSet matchingRows) {

@@ -4,12 +4,12 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.varve.client.BlockInfo;
-import io.varve.client.Listing;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
 import io.varve.protocol.v1.FailureCode;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -137,19 +137,33 @@ public final class TableSnapshot {
         return new TableSnapshot(snapshot, info, schema.withNames(names));
     }
 
+    /** Reserves each block that it returns, for a caller that may keep them all. So do the other methods that are not named {@code stream}. */
     Iterable<BlockInfo> listBlocks(List<ColumnRange> ranges) {
         RowBounds bounds = RowBounds.ofRanges(this, ranges);
+        return BlockMemory.reserveEach(Iterables.filter(
+                streamBlocks(),
+                block -> ranges.isEmpty() || bounds.mayOverlap(BlockStatistics.ofBlock(getName(), block))));
+    }
+
+    Iterable<BlockInfo> listBlocksFrom(long minBlockId, long maxCount) {
+        return BlockMemory.reserveEach(streamBlocksFrom(minBlockId, maxCount));
+    }
+
+    Iterable<BlockInfo> findBlocks(Collection<Long> blockIds) {
+        return BlockMemory.reserveEach(streamBlocks(blockIds));
+    }
+
+    /** Reserves nothing, so the caller must pass each block that it keeps to {@link BlockMemory#reserveBlock}. */
+    Iterable<BlockInfo> streamBlocks() {
         Optional<List<BlockInfo>> cached = cachedListing == null ? Optional.empty() : cachedListing.get();
-        return Iterables.filter(
-                cached.isPresent() ? cached.get() : snapshot.listBlocks(getName()),
-                block -> ranges.isEmpty() || bounds.mayOverlap(BlockStatistics.ofBlock(getName(), block)));
+        return cached.isPresent() ? cached.get() : snapshot.listBlocks(getName());
     }
 
-    Listing<BlockInfo> listBlocksFrom(long minBlockId) {
-        return snapshot.listBlocksFrom(getName(), minBlockId);
+    Iterable<BlockInfo> streamBlocksFrom(long minBlockId, long maxCount) {
+        return snapshot.listBlocksFrom(getName(), minBlockId).limit(maxCount);
     }
 
-    Iterable<BlockInfo> findBlocks(Set<Long> blockIds) {
+    Iterable<BlockInfo> streamBlocks(Collection<Long> blockIds) {
         return snapshot.findBlocks(getName(), blockIds);
     }
 

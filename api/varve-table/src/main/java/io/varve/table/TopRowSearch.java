@@ -24,6 +24,7 @@ import java.util.function.IntFunction;
 final class TopRowSearch {
     private static final int MAX_ROW_COUNT = 100_000;
     private static final int MAX_BLOCK_COUNT = 256;
+    private static final int KEY_OVERHEAD_BYTES = 32;
     private static final int FILTERED_SHARE_DIVISOR = 4;
 
     /** With fewer blocks, the search costs about what it saves. */
@@ -86,9 +87,10 @@ final class TopRowSearch {
             int row = topRows.isDescending() ? array.length() - 1 - index : index;
             byte[] key = array.isNull(row) ? null : encoder.apply(row);
             if (key != null && isAmongTopKeys(key) && results.apply(row) == PlanPredicate.Result.TRUE) {
+                WorkMeter.reserveBytes(KEY_OVERHEAD_BYTES + key.length);
                 topKeys.add(key);
                 if (topKeys.size() > topRows.rowCount()) {
-                    topKeys.remove();
+                    WorkMeter.releaseBytes(KEY_OVERHEAD_BYTES + topKeys.remove().length);
                 }
             }
         }
@@ -100,15 +102,16 @@ final class TopRowSearch {
         Queue<Candidate> candidates = new PriorityQueue<>(candidateOrder.reversed());
         long rowCount = 0;
         long blockCount = 0;
-        for (BlockInfo block : rows.listBlocks(table)) {
+        for (BlockInfo block : rows.streamBlocks(table)) {
             BlockStatistics statistics = BlockStatistics.ofBlock(table.getName(), block);
             List<byte[]> keys = statistics.bounds().get(storedName);
             if (keys != null && KEY_ORDER.compare(keys.get(0), keys.get(1)) <= 0 && statistics.rowCount() > 0) {
                 rowCount += statistics.rowCount();
                 blockCount++;
-                candidates.add(new Candidate(block, keys.get(topRows.isDescending() ? 1 : 0)));
+                candidates.add(
+                        new Candidate(BlockMemory.reserveBlock(block), keys.get(topRows.isDescending() ? 1 : 0)));
                 if (candidates.size() > MAX_BLOCK_COUNT) {
-                    candidates.remove();
+                    BlockMemory.releaseBlock(candidates.remove().block());
                 }
             }
         }

@@ -7,11 +7,15 @@ import static java.util.Objects.requireNonNull;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.ColumnBounds;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
@@ -34,6 +39,11 @@ final class UpsertKeys {
 
     /** Up to this many keys send their hashes to the leader, so that upserts with interleaved keys do not conflict. */
     private static final int MAX_SENT_HASH_COUNT = 2000;
+
+    private static final int HASH_BATCH_ROW_COUNT = 4096;
+
+    /** The heap of an element of {@link #sortKeys}, without its bytes. */
+    private static final int SORT_KEY_BYTES = 64;
 
     /** The kinds for which {@link #createKeyReader} changes the bytes of a value. */
     private static final ImmutableSet<ColumnType.Kind> NORMALIZED_KINDS =
@@ -110,26 +120,27 @@ final class UpsertKeys {
         List<ArrowArray> arrays = storedNames.stream()
                 .map(name -> requireNonNull(columns.get(name)))
                 .toList();
-        List<HashValue128> blockHashes = new ArrayList<>();
+        BitSet allRows = RowIndexes.invert(new BitSet(), statistics.rowCount());
         BitSet firstRows = new BitSet();
-        for (HashValue128 hash : hashKeys(hasher, arrays, IntStream.range(0, statistics.rowCount()))) {
+        int row = 0;
+        for (HashValue128 hash : hashKeys(hasher, arrays, allRows)) {
             rowCount++;
             boolean isFirst = hash != null && hashes.add(hash);
             if (hash == null || (!isFirst && orderedRows == null)) {
                 throw new TableException("Row %d of the upsert %s in the key %s; each row needs a key of its own"
                         .formatted(rowCount, hash == null ? "has a null" : "equals an earlier row", getNames()));
             }
-            firstRows.set(blockHashes.size(), isFirst);
-            blockHashes.add(hash);
+            firstRows.set(row++, isFirst);
         }
         if (orderedRows != null) {
-            orderedRows.addBlock(block, columns, blockHashes);
+            orderedRows.addBlock(
+                    block, columns, Iterables.transform(hashKeys(hasher, arrays, allRows), Objects::requireNonNull));
         }
         filter.addKeys(selectPlainArrays(arrays), statistics.rowCount());
         RowBounds added = new RowBounds(Maps.filterKeys(statistics.bounds(), orderedNames::contains));
         bounds = bounds == null ? added : bounds.extendBy(added);
         if (hashes.size() <= MAX_SENT_HASH_COUNT) {
-            hashKeys(Hashing.xxh3_128(), arrays, firstRows.stream())
+            hashKeys(Hashing.xxh3_128(), arrays, firstRows)
                     .forEach(hash -> sentHashes.add(requireNonNull(hash).getAsInt()));
         }
         if (hashes.size() > MAX_SORTED_KEY_COUNT) {
@@ -176,15 +187,13 @@ final class UpsertKeys {
      */
     void matchRows(List<ArrowArray> arrays, ObjIntConsumer<HashValue128> consumer) {
         List<ArrowArray> keyArrays = arrays.subList(0, storedNames.size());
-        int[] rows = filter
-                .selectRows(selectPlainArrays(keyArrays), arrays.get(0).length())
-                .stream()
-                .toArray();
-        List<@Nullable HashValue128> keys = hashKeys(hasher, keyArrays, IntStream.of(rows));
-        for (int index = 0; index < rows.length; index++) {
-            HashValue128 hash = keys.get(index);
+        BitSet rows =
+                filter.selectRows(selectPlainArrays(keyArrays), arrays.get(0).length());
+        int row = -1;
+        for (HashValue128 hash : hashKeys(hasher, keyArrays, rows)) {
+            row = rows.nextSetBit(row + 1);
             if (hash != null && hashes.contains(hash)) {
-                consumer.accept(hash, rows[index]);
+                consumer.accept(hash, row);
             }
         }
     }
@@ -207,19 +216,28 @@ final class UpsertKeys {
     private void addSortKeys(ArrowArray array) {
         IntFunction<byte[]> encoder = SortKeys.createKeyEncoder(array);
         for (int row = 0; encoder != null && row < array.length(); row++) {
-            sortKeys.computeIfAbsent(array.field().getName(), name -> new TreeSet<>(RowBounds.KEY_ORDER))
-                    .add(encoder.apply(row));
+            byte[] key = encoder.apply(row);
+            if (sortKeys.computeIfAbsent(array.field().getName(), name -> new TreeSet<>(RowBounds.KEY_ORDER))
+                    .add(key)) {
+                WorkMeter.reserveBytes(SORT_KEY_BYTES + key.length);
+            }
         }
     }
 
-    /** Has null for a row with a null in its key. A separate loop of lookups then overlaps their cache misses. */
-    private List<@Nullable HashValue128> hashKeys(Hasher128 hasher, List<ArrowArray> arrays, IntStream rows) {
+    /** Has null for a row with a null in its key. It hashes a batch of rows at a time, so that the cache misses of their lookups overlap. */
+    private Iterable<@Nullable HashValue128> hashKeys(Hasher128 hasher, List<ArrowArray> arrays, BitSet rows) {
         List<IntFunction<byte[]>> readers = Streams.zip(
                         arrays.stream(), keySchema.columns().stream(), UpsertKeys::createKeyReader)
                 .toList();
-        List<@Nullable HashValue128> result = new ArrayList<>();
-        rows.forEach(row -> result.add(hashKey(hasher, arrays, readers, row)));
-        return result;
+        return FluentIterable.from(ContiguousSet.closed(0, rows.length() / HASH_BATCH_ROW_COUNT))
+                .transformAndConcat(batch -> {
+                    int startRow = batch * HASH_BATCH_ROW_COUNT;
+                    List<@Nullable HashValue128> result = new ArrayList<>();
+                    rows.get(startRow, startRow + HASH_BATCH_ROW_COUNT).stream()
+                            .forEach(row -> result.add(hashKey(hasher, arrays, readers, startRow + row)));
+                    WorkMeter.recordWork(16L * result.size());
+                    return result;
+                });
     }
 
     /** Returns a function that gives equal values equal bytes. As in SQL, a float's two zeros are equal, and so are all NaNs. */

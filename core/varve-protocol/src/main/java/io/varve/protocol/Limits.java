@@ -59,10 +59,23 @@ public final class Limits {
     /** Counts the content of all blocks that a request carries. */
     public static final int MAX_UNCOMPRESSED_REQUEST_BYTES = 1 << 30;
 
-    /** Counts nested messages and strings. A commit at all its other limits has fewer. */
-    public static final int MAX_REQUEST_ELEMENTS = 120_000;
+    /**
+     * Counts nested messages, strings and the elements of lists of bytes. It is the sum for a commit at all its other limits: its blocks with
+     * their heads, its marks and moves, its tables, its offsets, and bounds of 64 bytes for a column.
+     */
+    public static final int MAX_REQUEST_ELEMENTS = 2 * MAX_BLOCKS_PER_COMMIT
+            + 2 * MAX_MARKED_BLOCKS_PER_COMMIT
+            + 8 * MAX_TABLES_PER_COMMIT
+            + 2 * MAX_OFFSETS_PER_COMMIT
+            + MAX_TABLE_METADATA_BYTES_PER_COMMIT / 32;
 
-    public static final int MAX_REQUEST_FIELDS = 1_000_000;
+    /** Likewise: the fields of those elements, the numbers for each removed block, and the row indexes. */
+    public static final int MAX_REQUEST_FIELDS = 4 * MAX_REQUEST_ELEMENTS
+            + 3 * MAX_BLOCKS_PER_COMMIT
+            + MAX_MOVE_ENTRIES_PER_COMMIT
+            + MAX_MARKED_ROWS_PER_COMMIT
+            + MAX_DECLARED_ROWS_PER_COMMIT;
+
     public static final int MAX_REQUESTS_PER_BATCH = 10_000;
     public static final int DEFAULT_TIMEOUT_MILLIS = 60_000;
     public static final int MAX_TAGS_PER_DATABASE = 10_000;

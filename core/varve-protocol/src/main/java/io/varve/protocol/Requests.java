@@ -101,6 +101,11 @@ public final class Requests {
                 : database;
     }
 
+    /** Returns whether a node answers {@code request} by reading a table, as a client would. */
+    public static boolean isPlan(Request request) {
+        return request.hasPlanScan() || request.hasPlanUpsert() || request.hasCopyRows() || request.hasPlanChanges();
+    }
+
     /** Returns whether {@code request} reads a page of a listing at once. */
     public static boolean isListing(Request request) {
         return getKind(request) == Kind.READ

@@ -1,7 +1,8 @@
 package io.varve.server;
 
-import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.varve.client.Database;
@@ -10,15 +11,18 @@ import io.varve.client.RejectedException;
 import io.varve.client.TableInfo;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
-import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.client.VersionExpiredException;
 import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.ShedException;
+import io.varve.engine.flow.TenantTask;
 import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardStatus;
 import io.varve.protocol.BranchNames;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.ListDatabases;
@@ -38,16 +42,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +64,8 @@ final class AutoCompactor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(AutoCompactor.class);
     private static final long LISTING_DELAY_SECONDS = 2;
     private static final long STEP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+    private static final long INITIAL_STEP_BYTES = 2 * TaskClient.PAGE_BYTES;
+    private static final String CLOSED_MESSAGE = "The compactor is closed";
     private static final int THREAD_COUNT = 4;
     private static final WriteOptions OPTIONS = WriteOptions.DEFAULT.withMessage("Compact by policy");
 
@@ -73,6 +79,7 @@ final class AutoCompactor implements AutoCloseable {
 
     private final Node node;
     private final FlowControl flowControl;
+    private final Environment environment;
     private final CompactionQueue queue = new CompactionQueue();
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
             1 + THREAD_COUNT,
@@ -89,9 +96,8 @@ final class AutoCompactor implements AutoCloseable {
     /** By database and table. A database runs one step at a time. */
     private final Map<String, Map<String, TableCursors>> cursors = new ConcurrentHashMap<>();
 
-    private @Nullable VarveClient client;
-
-    AutoCompactor(Node node, FlowControl flowControl) {
+    AutoCompactor(Node node, FlowControl flowControl, Environment environment) {
+        this.environment = environment;
         this.node = node;
         this.flowControl = flowControl;
         executor.scheduleWithFixedDelay(
@@ -177,19 +183,20 @@ final class AutoCompactor implements AutoCloseable {
     private Continuation runStep(CompactionQueue.Pass pass) {
         QuotaState state = listedStates.get(pass.database);
         try {
-            Database database = getClient().getDatabase(pass.database);
             Map<String, TableCursors> tableCursors = cursors.computeIfAbsent(pass.database, name -> new HashMap<>());
             if (pass.remainingTables == null) {
-                pass.remainingTables = database.getSnapshot().listTables().stream()
-                        .filter(table -> TableValidator.isTypedTable(ByteString.copyFrom(table.getMetadata())))
-                        .map(TableInfo::getName)
-                        .collect(Collectors.toCollection(ArrayDeque::new));
+                pass.remainingTables = runTask(
+                        pass.database,
+                        database -> database.getSnapshot().listTables().stream()
+                                .filter(table -> TableValidator.isTypedTable(ByteString.copyFrom(table.getMetadata())))
+                                .map(TableInfo::getName)
+                                .collect(Collectors.toCollection(ArrayDeque::new)));
                 tableCursors.keySet().retainAll(Set.copyOf(pass.remainingTables));
             }
             String table = pass.remainingTables.poll();
             if (table != null) {
                 CompactionStep step = maintainTable(
-                        database,
+                        pass.database,
                         table,
                         tableCursors.computeIfAbsent(
                                 table, name -> new TableCursors(new CompactionCursor(), new ExpiredMarks())));
@@ -199,7 +206,8 @@ final class AutoCompactor implements AutoCloseable {
                 }
             }
             return pass.remainingTables.isEmpty() ? Continuation.FINISHED : Continuation.NEXT_STEP;
-        } catch (UnavailableException
+        } catch (ShedException
+                | UnavailableException
                 | UncertainOutcomeException
                 | VersionConflictException
                 | VersionExpiredException e) {
@@ -219,20 +227,21 @@ final class AutoCompactor implements AutoCloseable {
         }
     }
 
-    private CompactionStep maintainTable(Database database, String table, TableCursors cursor) {
-        UsageDescriptor usage = listedUsages.getOrDefault(database.getName(), UsageDescriptor.getDefaultInstance());
+    private CompactionStep maintainTable(String name, String table, TableCursors cursor) {
+        UsageDescriptor usage = listedUsages.getOrDefault(name, UsageDescriptor.getDefaultInstance());
         CompactionStep none = new CompactionStep(0, 0, false);
         CompactionStep merge = usage.getPolicy().getAutoCompaction()
                 ? compactTable(
-                        database,
+                        name,
                         table,
-                        () -> cursor.compaction().runStep(database, table, usage.getFirstUnsharedBlockId(), OPTIONS))
+                        database ->
+                                cursor.compaction().runStep(database, table, usage.getFirstUnsharedBlockId(), OPTIONS))
                 : none;
         CompactionStep marks = usage.getMarkHorizon() > 0
                 ? compactTable(
-                        database,
+                        name,
                         table,
-                        () -> cursor.marks()
+                        database -> cursor.marks()
                                 .runStep(
                                         database,
                                         table,
@@ -247,32 +256,46 @@ final class AutoCompactor implements AutoCloseable {
     }
 
     /** A table that is invalid, dropped or too costly does not stop the database's other tables. */
-    private CompactionStep compactTable(Database database, String table, Supplier<CompactionStep> step) {
+    private CompactionStep compactTable(String database, String table, Function<Database, CompactionStep> step) {
         try {
-            return flowControl
-                    .newTask(BranchNames.getDatabase(database.getName()), QueuedWork.Lane.BULK, STEP_TIMEOUT_NANOS)
-                    .runBlocking(step);
+            return runTask(database, step);
         } catch (TableException | ShedException | NotFoundException e) {
+            if (e instanceof ShedException shed && isTransient(shed.getResponse())) {
+                throw e;
+            }
             if (!executor.isShutdown() && !(e instanceof NotFoundException)) {
-                LOGGER.warn(
-                        "Cannot compact table '{}' of database '{}': {}", table, database.getName(), e.getMessage());
+                LOGGER.warn("Cannot compact table '{}' of database '{}': {}", table, database, e.getMessage());
             }
             return new CompactionStep(0, 0, false);
         }
     }
 
-    private synchronized VarveClient getClient() {
-        checkState(!executor.isShutdown(), "The compactor is closed");
-        if (client == null) {
-            client = VarveClient.connect(node);
+    /** A step that has reached its own timeout would reach it again. */
+    private static boolean isTransient(Response failure) {
+        return !Failures.hasCode(failure, FailureCode.TOO_LARGE) && !failure.equals(QueuedWork.DEADLINE_RESPONSE);
+    }
+
+    private <T> T runTask(String database, Function<Database, T> work) {
+        TenantTask task =
+                flowControl.newTask(BranchNames.getDatabase(database), QueuedWork.Lane.BULK, STEP_TIMEOUT_NANOS);
+        RequestHandler handler = request -> executor.isShutdown()
+                ? CompletableFuture.completedFuture(Failures.newResponse(FailureCode.ABORTED, CLOSED_MESSAGE))
+                : node.handle(request);
+        try {
+            return task.runBlocking(
+                            INITIAL_STEP_BYTES, () -> TaskClient.runWork(handler, environment, task, database, work))
+                    .get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(CLOSED_MESSAGE, e);
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+            throw new IllegalStateException(e);
         }
-        return client;
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         executor.shutdownNow();
-
-        Optional.ofNullable(client).ifPresent(VarveClient::close);
     }
 }

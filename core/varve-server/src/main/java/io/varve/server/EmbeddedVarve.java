@@ -55,7 +55,7 @@ public final class EmbeddedVarve implements AutoCloseable {
                     Node.open(new NodeRuntime(environment, store, NO_TRANSPORT, ADDRESS), options, flowControl));
             closeActions.push(() -> node.shutDown().join());
             Startup.awaitResult(node.joinCluster());
-            closeActions.push(new AutoCompactor(node, flowControl)::close);
+            closeActions.push(new AutoCompactor(node, flowControl, environment)::close);
             client = VarveClient.connect(node);
             closeActions.push(client::close);
         } catch (RuntimeException e) {

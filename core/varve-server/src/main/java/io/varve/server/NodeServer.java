@@ -210,7 +210,7 @@ public final class NodeServer implements AutoCloseable {
         node = openedNode;
         monitor.startSampling(openedNode, controlTransport);
         Startup.awaitResult(openedNode.joinCluster());
-        compactor = new AutoCompactor(openedNode, flowControl);
+        compactor = new AutoCompactor(openedNode, flowControl, environment);
     }
 
     private CompletableFuture<Response> handleRequest(Request request) {

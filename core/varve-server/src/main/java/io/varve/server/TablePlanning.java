@@ -6,16 +6,18 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import io.varve.client.Database;
 import io.varve.client.Snapshot;
-import io.varve.client.VarveClient;
 import io.varve.client.VarveException;
 import io.varve.engine.flow.FlowControl;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.QueuedWork;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.flow.TenantTask;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.WorkMeter;
+import io.varve.protocol.v1.BlockRemoval;
 import io.varve.protocol.v1.CopyRows;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.KeyFilter;
@@ -33,28 +35,30 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Answers {@code plan_scan}, {@code plan_upsert}, {@code plan_changes} and {@code copy_rows} with the code that Java clients run themselves. It is a client
  * of its own node that only reads, and its CPU time and memory count as the database's.
  */
 final class TablePlanning {
-    /** The heap of a JSON tree, for each character of its text. */
-    private static final int TREE_BYTES_PER_CHARACTER = 8;
+    /** The heap of an object or an array in a JSON tree, with its collection. */
+    private static final int CONTAINER_BYTES = 160;
 
+    /** The heap of a member or an element in a JSON tree. */
+    private static final int MEMBER_BYTES = 64;
+
+    /** The number of copies of a block that a task usually holds: stored, decompressed, in vectors and, in a copy, encoded again. */
+    private static final int BLOCK_COPY_COUNT = 6;
+
+    private final RequestHandler node;
     private final FlowControl flowControl;
     private final Environment environment;
-    private final Supplier<VarveClient> client;
 
     TablePlanning(RequestHandler node, FlowControl flowControl, Environment environment) {
+        this.node = node;
         this.flowControl = flowControl;
         this.environment = environment;
-        client = Suppliers.memoize(() ->
-                VarveClient.builder().handler(node).environment(environment).build());
-    }
-
-    static boolean isNeeded(Request request) {
-        return request.hasPlanScan() || request.hasPlanUpsert() || request.hasCopyRows() || request.hasPlanChanges();
     }
 
     /** Returns a future that never fails. */
@@ -64,30 +68,40 @@ final class TablePlanning {
         if (shedResponse != null) {
             return CompletableFuture.completedFuture(shedResponse);
         }
+        MemoryPool.Reservation reservation = flowControl.memoryPool().newPlanReservation(request);
+        if (!reservation.tryResize(RequestMemory.estimateBytes(request))) {
+            return CompletableFuture.completedFuture(reservation.describeRefusal());
+        }
         TenantTask task = flowControl.newTask(request, lane);
-        return CompletableFuture.supplyAsync(
-                        () -> task.runBlocking(() -> answerRequest(request)), environment.getBlockingExecutor())
-                .exceptionally(ErrorResponses::describeError);
+        return task.runBlocking(estimateInitialBytes(request), () -> answerRequest(task, request))
+                .whenComplete((response, error) -> reservation.release())
+                .exceptionally(ErrorResponses::describeError)
+                // A filter only saves reads, so a query whose plan can never fit runs without one.
+                .thenApply(response -> request.hasPlanScan() && Failures.hasCode(response, FailureCode.TOO_LARGE)
+                        ? Response.newBuilder()
+                                .setKeyFilter(KeyFilter.getDefaultInstance())
+                                .build()
+                        : response);
     }
 
-    private Response answerRequest(Request request) {
-        // The first reservation also charges the thread.
-        WorkMeter.reserveBytes((long) TREE_BYTES_PER_CHARACTER
-                * request.getPlanScan().getDuckdbPlan().length());
-        Database database = client.get().getDatabase(request.getDatabase());
-        Response.Builder response = Response.newBuilder();
+    /** A low estimate costs a restart if memory is short, and a high one costs concurrency. */
+    private static long estimateInitialBytes(Request request) {
+        BlockRemoval removal = request.getCopyRows().getRemoval();
+        long blockBytes = Stream.concat(Stream.of(removal), removal.getMergedBlocksList().stream())
+                .mapToLong(block -> Integer.toUnsignedLong(block.getUncompressedSize()))
+                .sum();
+        return 2 * TaskClient.PAGE_BYTES + BLOCK_COPY_COUNT * (blockBytes + request.getSerializedSize());
+    }
+
+    private Response answerRequest(TenantTask task, Request request) {
+        // The reads witness the caller's positions, so a HISTORY_LOST is the caller's own (R44).
+        RequestHandler handler = read -> node.handle(read.toBuilder()
+                .clearWitnessedPositions()
+                .addAllWitnessedPositions(request.getWitnessedPositionsList())
+                .build());
         try {
-            if (request.hasPlanUpsert()) {
-                response.setUpsertPlan(ChangePlanner.planUpsert(database, request.getPlanUpsert()));
-            } else if (request.hasCopyRows()) {
-                CopyRows copy = request.getCopyRows();
-                response.setEncodedRows(ChangePlanner.copyRows(database.getSnapshot(copy.getVersion()), copy));
-            } else if (request.hasPlanChanges()) {
-                response.setChangePlan(ChangePlanner.planChanges(database, request.getPlanChanges()));
-            } else {
-                response.setKeyFilter(findFilter(database, request.getPlanScan()));
-            }
-            return response.build();
+            return TaskClient.runWork(
+                    handler, environment, task, request.getDatabase(), database -> computeResponse(database, request));
         } catch (VarveException e) {
             return Failures.newResponse(e.getCode(), String.valueOf(e.getMessage()));
         } catch (TableException | IllegalArgumentException e) {
@@ -95,7 +109,34 @@ final class TablePlanning {
         }
     }
 
+    private static Response computeResponse(Database database, Request request) {
+        Response.Builder response = Response.newBuilder();
+        if (request.hasPlanUpsert()) {
+            response.setUpsertPlan(ChangePlanner.planUpsert(database, request.getPlanUpsert()));
+        } else if (request.hasCopyRows()) {
+            CopyRows copy = request.getCopyRows();
+            response.setEncodedRows(ChangePlanner.copyRows(database.getSnapshot(copy.getVersion()), copy));
+        } else if (request.hasPlanChanges()) {
+            response.setChangePlan(ChangePlanner.planChanges(database, request.getPlanChanges()));
+        } else {
+            response.setKeyFilter(findFilter(database, request.getPlanScan()));
+        }
+        return response.build();
+    }
+
+    /** Each object of the tree follows one of four characters, so this is an upper bound for any text. */
+    private static long estimateTreeBytes(String json) {
+        return json.chars()
+                .mapToLong(character -> switch (character) {
+                    case '{', '[' -> CONTAINER_BYTES;
+                    case ':', ',' -> MEMBER_BYTES;
+                    default -> Character.BYTES;
+                })
+                .sum();
+    }
+
     private static KeyFilter findFilter(Database database, PlanScan scan) {
+        WorkMeter.reserveBytes(estimateTreeBytes(scan.getDuckdbPlan()));
         Supplier<Snapshot> snapshot = Suppliers.memoize(() -> database.getSnapshot(scan.getVersion()));
         Map<String, Supplier<TableSnapshot>> joinedTables = Maps.transformValues(
                 scan.getJoinedTablesMap(), table -> () -> TableSnapshot.open(snapshot.get(), table));

@@ -104,20 +104,23 @@ class SparseCompactionTest extends TransactionTestBase {
         appendColumns(SCHEMA, listRows(0, 50_000, 7));
         appendColumns(SCHEMA, listRows(50_000, 100_000, 7));
         try (SystemEnvironment environment = new SystemEnvironment("compaction-test", 1, 1)) {
-            FlowControl smallPool = new FlowControl(environment, 4 << 20);
-            smallPool.memoryPool().addBytes(MemoryPool.Stage.REQUESTS, 1);
-            assertThatThrownBy(() -> runStep(smallPool)).isInstanceOf(ShedException.class);
-            assertThat(smallPool.memoryPool().getUsedBytes(MemoryPool.Stage.REQUESTS))
-                    .isEqualTo(1);
-            assertThat(runStep(new FlowControl(environment, 64 << 20))).isEqualTo(new CompactionStep(2, 1, false));
+            FlowControl flowControl = new FlowControl(environment, 64 << 20);
+            MemoryPool pool = flowControl.memoryPool();
+            pool.addBytes(MemoryPool.Stage.REQUESTS, 62 << 20);
+            assertThatThrownBy(() -> runStep(flowControl, 1)).hasCauseInstanceOf(ShedException.class);
+            assertThat(pool.getUsedBytes(MemoryPool.Stage.TABLE_WORK)).isZero();
+            pool.addBytes(MemoryPool.Stage.REQUESTS, -(62 << 20));
+            assertThat(runStep(flowControl, 60)).isEqualTo(new CompactionStep(2, 1, false));
+            assertThat(pool.getUsedBytes(MemoryPool.Stage.TABLE_WORK)).isZero();
         }
         assertThat(readRows()).isEqualTo(listRows(0, 100_000, 7));
     }
 
-    private CompactionStep runStep(FlowControl flowControl) {
+    private CompactionStep runStep(FlowControl flowControl, int timeoutSeconds) {
         return flowControl
-                .newTask(database.getName(), QueuedWork.Lane.BULK, TimeUnit.MINUTES.toNanos(1))
-                .runBlocking(() -> CompactionStep.runStep(database, "t", WriteOptions.DEFAULT));
+                .newTask(database.getName(), QueuedWork.Lane.BULK, TimeUnit.SECONDS.toNanos(timeoutSeconds))
+                .runBlocking(0, () -> CompactionStep.runStep(database, "t", WriteOptions.DEFAULT))
+                .join();
     }
 
     private List<Row> appendAroundFullRow(int extraColumnCount) {

@@ -6,9 +6,18 @@ import io.varve.protocol.runtime.ThreadPressure;
 import io.varve.protocol.v1.Request;
 
 /** The limits that all listeners and shards of one node share. */
-public record FlowControl(MemoryPool memoryPool, WorkerQueue workerQueue, ThreadPressure threadPressure) {
+public record FlowControl(
+        MemoryPool memoryPool, WorkerQueue workerQueue, TaskQueue taskQueue, ThreadPressure threadPressure) {
     public FlowControl(Environment environment, long memoryPoolBytes) {
-        this(new MemoryPool(memoryPoolBytes), new WorkerQueue(environment), environment.getThreadPressure());
+        this(environment, new MemoryPool(memoryPoolBytes));
+    }
+
+    private FlowControl(Environment environment, MemoryPool memoryPool) {
+        this(
+                memoryPool,
+                new WorkerQueue(environment),
+                new TaskQueue(memoryPool, environment),
+                environment.getThreadPressure());
     }
 
     /** Returns a task that charges its turns and its memory to {@code owner}. */

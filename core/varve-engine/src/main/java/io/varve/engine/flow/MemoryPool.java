@@ -4,6 +4,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.HeapLimits;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,9 @@ public final class MemoryPool {
         /** The index pages that decisions and queries keep while they load further ones. */
         INDEX_READS,
         /** The running steps of merges, purges, repacking and the rebuilding of packs. */
-        MAINTENANCE
+        MAINTENANCE,
+        /** Running plans, copies and compactions of tables, with their own requests. They wait in the {@link TaskQueue}. */
+        TABLE_WORK
     }
 
     /** Sheds a request for which a reservation failed. */
@@ -74,6 +77,13 @@ public final class MemoryPool {
         recentBlocks = new RecentBlocks(Math.min(MAX_RECENT_BLOCK_BYTES, capacityBytes / 4));
     }
 
+    /** Returns whether {@code response} sheds a request like {@link #EXHAUSTED_RESPONSE}, on any node. */
+    public static boolean isExhausted(Response response) {
+        return response.getFailure()
+                .getMessage()
+                .equals(EXHAUSTED_RESPONSE.getFailure().getMessage());
+    }
+
     public MemoryQueue getQueue(Stage stage) {
         return queues.get(stage.ordinal());
     }
@@ -89,6 +99,11 @@ public final class MemoryPool {
      */
     public Reservation newFurtherReservation(String owner, long requestBytes) {
         return new Reservation(Stage.REQUESTS, owner, requestBytes);
+    }
+
+    /** Returns an empty reservation for a {@code request} that runs long. It has an owner of its own, and so leaves the database's share to its reads and commits. */
+    public Reservation newPlanReservation(Request request) {
+        return newReservation(Stage.REQUESTS, Requests.getOwner(request) + "\nplans");
     }
 
     /** Reserves for an owner that counts its own {@code heldBytes}. One reservation always fits in an empty stage. */
@@ -147,10 +162,19 @@ public final class MemoryPool {
     public Response describeRefusal(long byteCount) {
         return byteCount <= getMaxRequestBytes()
                 ? EXHAUSTED_RESPONSE
-                : Failures.newResponse(
-                        FailureCode.TOO_LARGE,
-                        "The request needs at least %d MiB of the node's memory; the limit is %d MiB, a quarter of its heap. Stage the blocks in a transaction, or give the node a larger heap"
-                                .formatted((byteCount >> 20) + 1, getMaxRequestBytes() >> 20));
+                : describeOversize(byteCount, "Stage the blocks in a transaction");
+    }
+
+    /** Returns the response to a blocking task that needs {@code byteCount}, more than {@link #getMaxRequestBytes}. */
+    Response describeOversizedTask(long byteCount) {
+        return describeOversize(byteCount, "Change fewer rows in one call");
+    }
+
+    private Response describeOversize(long byteCount, String remedy) {
+        return Failures.newResponse(
+                FailureCode.TOO_LARGE,
+                "The request needs at least %d MiB of the node's memory; the limit is %d MiB, a quarter of its heap. %s, or give the node a larger heap"
+                        .formatted((byteCount >> 20) + 1, getMaxRequestBytes() >> 20, remedy));
     }
 
     /** Returns the number of failed reservations so far. */

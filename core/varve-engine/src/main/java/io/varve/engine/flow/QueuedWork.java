@@ -24,7 +24,7 @@ public abstract class QueuedWork implements Executor {
     }
 
     /** Sheds a request whose caller has stopped waiting. */
-    protected static final Response DEADLINE_RESPONSE =
+    public static final Response DEADLINE_RESPONSE =
             Failures.newOverloadResponse("The request's timeout_ms passed before the node could finish it");
 
     private final AdmissionQueue queue;

@@ -1,5 +1,6 @@
 package io.varve.engine.flow;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.varve.protocol.Limits;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.NewBlock;
@@ -36,7 +37,25 @@ public final class RequestMemory {
     /** Covers the header of an array, and the trailer of a stored object. */
     private static final int ARRAY_OVERHEAD_BYTES = 64;
 
+    /** The highest field number. A node discards the unknown fields of each request that it receives, so no caller can set it. */
+    private static final int RESERVED_MARK_FIELD = (1 << 29) - 1;
+
+    private static final UnknownFieldSet RESERVED_MARK = UnknownFieldSet.newBuilder()
+            .addField(
+                    RESERVED_MARK_FIELD,
+                    UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
+
     private RequestMemory() {}
+
+    /** Returns {@code request} for a task of this process that has reserved the memory of the request and of its response. */
+    public static Request markReserved(Request request) {
+        return request.toBuilder().setUnknownFields(RESERVED_MARK).build();
+    }
+
+    public static boolean isReserved(Request request) {
+        return request.getUnknownFields().hasField(RESERVED_MARK_FIELD);
+    }
 
     /** Returns the heap that an array of {@code length} bytes occupies. From half a region on, it takes whole regions. */
     public static long estimateArrayBytes(long length) {

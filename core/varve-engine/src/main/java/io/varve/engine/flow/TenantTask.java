@@ -32,6 +32,8 @@ public final class TenantTask {
 
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    private static final long UNCONTENDED_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     /** A worker thread has this much for one turn, so a request whose owner is at its limit can still finish. */
     private static final long WORKER_BUFFER_BYTES = 2L * Limits.MAX_STORED_BLOCK_BYTES;
 
@@ -49,6 +51,7 @@ public final class TenantTask {
     private final Environment environment;
     private final WorkerQueue workerQueue;
     private final MemoryPool memoryPool;
+    private final TaskQueue taskQueue;
     private final String owner;
     private final QueuedWork.Lane lane;
     private final AtomicLong deadlineNanos;
@@ -58,6 +61,7 @@ public final class TenantTask {
         this.requestBytes = requestBytes;
         workerQueue = flowControl.workerQueue();
         memoryPool = flowControl.memoryPool();
+        taskQueue = flowControl.taskQueue();
         environment = workerQueue.getEnvironment();
         this.owner = owner;
         this.lane = lane;
@@ -81,16 +85,29 @@ public final class TenantTask {
     }
 
     /**
-     * Runs {@code work} on the calling thread, which may block. Only its {@linkplain WorkMeter#runComputation computations}
-     * take turns. Throws {@link ShedException} like {@link #runStep}.
+     * Waits until {@code initialBytes} are free, and then runs {@code work} on a thread that may block. Only its {@linkplain
+     * WorkMeter#runComputation computations} take turns. If it needs more memory than is free, it releases all, waits for twice that
+     * need, and runs again. The result fails with {@link ShedException} at the deadline, or if the need can never fit.
      */
-    public <T> T runBlocking(Supplier<T> work) {
-        ThreadMeter meter = new ThreadMeter(/* isBlocking= */ true);
-        try {
-            return meter.runStep(work);
-        } finally {
-            meter.releaseMemory();
-        }
+    public <T> CompletableFuture<T> runBlocking(long initialBytes, Supplier<T> work) {
+        return runWhenGranted(THREAD_BYTES + initialBytes, work, /* isRestart= */ false);
+    }
+
+    private <T> CompletableFuture<T> runWhenGranted(long byteCount, Supplier<T> work, boolean isRestart) {
+        return taskQueue
+                .requestGrant(
+                        owner, Math.min(byteCount, memoryPool.getMaxRequestBytes()), deadlineNanos.get(), isRestart)
+                .thenComposeAsync(
+                        grant -> {
+                            try {
+                                return CompletableFuture.completedFuture(new BlockingMeter(grant).runStep(work));
+                            } catch (GrantExceededException e) {
+                                return runWhenGranted(2 * e.byteCount, work, /* isRestart= */ true);
+                            } finally {
+                                grant.release();
+                            }
+                        },
+                        environment.getBlockingExecutor());
     }
 
     private <T> CompletableFuture<T> runFirstTurn(Supplier<T> step) {
@@ -102,18 +119,28 @@ public final class TenantTask {
         } finally {
             meter.releaseMemory();
         }
-        ThreadMeter threadMeter = new ThreadMeter(/* isBlocking= */ false);
+        ThreadMeter threadMeter = new ThreadMeter();
         threadMeter.ensureReserved(0);
         return CompletableFuture.supplyAsync(() -> threadMeter.runInOwnTurns(step), environment.getBlockingExecutor());
     }
 
-    private long getRemainingNanos() {
+    public long getRemainingNanos() {
         return deadlineNanos.get() - environment.nanoTime();
     }
 
     private static final class TurnExceededException extends RuntimeException {
         TurnExceededException() {
             super(null, null, false, false);
+        }
+    }
+
+    /** A blocking task needs {@code byteCount}, which it would have to wait for. */
+    private static final class GrantExceededException extends RuntimeException {
+        final long byteCount;
+
+        GrantExceededException(long byteCount) {
+            super(null, null, false, false);
+            this.byteCount = byteCount;
         }
     }
 
@@ -135,6 +162,11 @@ public final class TenantTask {
             } catch (RuntimeException e) {
                 throw abortCause == null ? e : abortCause;
             }
+        }
+
+        @Override
+        protected final long getLimitBytes() {
+            return memoryPool.getMaxRequestBytes();
         }
 
         final RuntimeException abortStep(RuntimeException cause) {
@@ -212,16 +244,11 @@ public final class TenantTask {
     }
 
     /** Meters a step that has its own thread. */
-    private final class ThreadMeter extends StepMeter {
+    private class ThreadMeter extends StepMeter {
         /** Completing it lets the worker thread of the current turn continue. It is done between turns. */
         private CompletableFuture<Void> turnEnd = CompletableFuture.completedFuture(null);
 
-        private final boolean isBlocking;
         private long turnStartNanos;
-
-        ThreadMeter(boolean isBlocking) {
-            this.isBlocking = isBlocking;
-        }
 
         <T> T runInOwnTurns(Supplier<T> step) {
             try {
@@ -236,9 +263,13 @@ public final class TenantTask {
         @Override
         protected void onCheckpoint() {
             checkDeadline();
-            if (!turnEnd.isDone() && environment.nanoTime() - turnStartNanos > TURN_NANOS) {
+            if (!turnEnd.isDone() && environment.nanoTime() - turnStartNanos > getTurnNanos()) {
                 awaitNextTurn();
             }
+        }
+
+        long getTurnNanos() {
+            return TURN_NANOS;
         }
 
         @Override
@@ -260,10 +291,19 @@ public final class TenantTask {
             }
         }
 
-        /** Blocking work takes no permit, because the steps of its own requests would wait for it. */
+        @Override
+        protected void runBetweenTurns(Runnable call) {
+            boolean isInTurn = !turnEnd.isDone();
+            endTurn();
+            call.run();
+            if (isInTurn) {
+                awaitNextTurn();
+            }
+        }
+
         @Override
         protected void ensureExclusive() {
-            if (!isBlocking && !tryAcquirePermit(0)) {
+            if (!tryAcquirePermit(0)) {
                 endTurn();
                 while (!tryAcquirePermit(getRemainingNanos())) {
                     checkDeadline();
@@ -296,5 +336,41 @@ public final class TenantTask {
             }
             turnStartNanos = environment.nanoTime();
         }
+    }
+
+    /** Meters one run of a blocking task. */
+    private final class BlockingMeter extends ThreadMeter {
+        private final TaskQueue.Grant grant;
+        private long grantedBytes;
+
+        BlockingMeter(TaskQueue.Grant grant) {
+            this.grant = grant;
+        }
+
+        @Override
+        protected void ensureReserved(long totalBytes) {
+            long neededBytes = THREAD_BYTES + totalBytes;
+            if (neededBytes <= grantedBytes) {
+                return;
+            }
+            if (neededBytes > getLimitBytes()) {
+                throw abortStep(new ShedException(memoryPool.describeOversizedTask(neededBytes)));
+            }
+            long nextBytes = Math.min(getLimitBytes(), neededBytes + RESERVATION_STEP_BYTES);
+            if (!grant.tryGrow(nextBytes)) {
+                throw abortStep(new GrantExceededException(nextBytes));
+            }
+            grantedBytes = nextBytes;
+        }
+
+        /** On a busy host, the two switches of threads between turns take longer than a short turn. */
+        @Override
+        long getTurnNanos() {
+            return workerQueue.hasIdleWorker() ? UNCONTENDED_TURN_NANOS : TURN_NANOS;
+        }
+
+        /** Blocking work takes no permit, because the steps of its own requests would wait for it. */
+        @Override
+        protected void ensureExclusive() {}
     }
 }

@@ -4,10 +4,10 @@
  *
  * <h2>Memory</h2>
  *
- * One {@code MemoryPool} has half of the heap, for seven stages. The first four are each guaranteed an eighth of it, and all share the
+ * One {@code MemoryPool} has half of the heap, for eight stages. The first four are each guaranteed an eighth of it, and all share the
  * rest. An owner, usually a database, may hold no more than stays free, so one busy owner gets about half of a stage, and two get a third
- * each. In the last three stages, work waits in arrival order, and one holder at a time may exceed the limit. So a node opens logs that
- * exceed its memory a few shards at a time.
+ * each. In the next three stages, work waits in arrival order, and one holder at a time may exceed the limit. So a node opens logs that
+ * exceed its memory a few shards at a time. The last stage is that of table work, which waits in the {@code TaskQueue} before it holds any memory.
  *
  * <h2>CPU time</h2>
  *

@@ -155,11 +155,12 @@ class TenantTaskTest {
         WorkerQueue queue = flowControl.workerQueue();
         String result = flowControl
                 .newTask("tenant", QueuedWork.Lane.BULK, HOUR_NANOS)
-                .runBlocking(() -> {
+                .runBlocking(0, () -> {
                     WorkMeter.runComputation(this::workForOneMillisecond);
                     return queue.submitTurn("tenant", QueuedWork.Lane.READ, HOUR_NANOS, () -> "read")
                             .join();
-                });
+                })
+                .join();
         assertThat(result).isEqualTo("read");
     }
 

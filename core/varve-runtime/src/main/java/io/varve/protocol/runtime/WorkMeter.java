@@ -46,6 +46,26 @@ public abstract class WorkMeter {
         }
     }
 
+    /** Runs {@code work}, and then releases what it has left reserved. The caller reserves for the result. */
+    public static <T> T runScoped(Supplier<T> work) {
+        WorkMeter meter = CURRENT.get();
+        if (meter == null) {
+            return work.get();
+        }
+        long outerBytes = meter.heldBytes;
+        try {
+            return work.get();
+        } finally {
+            meter.heldBytes = outerBytes;
+        }
+    }
+
+    /** Returns the most that the task may reserve, or a quarter of the heap without a meter. Work that can be paged sizes its pages by it. */
+    public static long getMaxBytes() {
+        WorkMeter meter = CURRENT.get();
+        return meter == null ? Runtime.getRuntime().maxMemory() / 4 : meter.getLimitBytes();
+    }
+
     /** Precedes an allocation that is garbage before the next reservation. */
     public static void reserveTemporaryBytes(long byteCount) {
         reserveBytes(byteCount);
@@ -78,6 +98,16 @@ public abstract class WorkMeter {
         }
     }
 
+    /** Runs {@code call}, which may wait for a request, within a {@linkplain #runComputation computation}. */
+    public static void runBlockingCall(Runnable call) {
+        WorkMeter meter = CURRENT.get();
+        if (meter == null) {
+            call.run();
+        } else {
+            meter.runBetweenTurns(call);
+        }
+    }
+
     /** Runs {@code step} on the calling thread, with this meter installed. */
     protected final <T> T runMetered(Supplier<T> step) {
         // A blocking task's own requests can be served on its thread.
@@ -99,5 +129,15 @@ public abstract class WorkMeter {
     /** Called by {@link #requireExclusiveStep}. */
     protected void ensureExclusive() {}
 
+    /** Called by {@link #getMaxBytes}. */
+    protected long getLimitBytes() {
+        return Runtime.getRuntime().maxMemory() / 4;
+    }
+
     protected abstract void runInTurns(Runnable computation);
+
+    /** Called by {@link #runBlockingCall}. */
+    protected void runBetweenTurns(Runnable call) {
+        call.run();
+    }
 }

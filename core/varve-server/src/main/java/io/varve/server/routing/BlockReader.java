@@ -85,7 +85,8 @@ public final class BlockReader {
                 return ErrorResponses.rejectRequest(e);
             }
             MemoryPool.Reservation reservation = memoryPool.newReservation(Stage.REQUESTS, Requests.getOwner(request));
-            if (!reservation.tryResize(RequestMemory.estimateArrayBytes(getSpanBytes(locations)))) {
+            if (!RequestMemory.isReserved(request)
+                    && !reservation.tryResize(RequestMemory.estimateArrayBytes(getSpanBytes(locations)))) {
                 return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
             }
             return readBlock(request.getDatabase(), block, new CacheKey(shard, locations))

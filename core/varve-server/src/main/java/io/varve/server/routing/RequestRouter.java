@@ -109,7 +109,7 @@ public final class RequestRouter {
     private CompletableFuture<Response> admitRequest(
             ShardRoute route, Request request, MemoryPool.Reservation reservation) {
         try {
-            return reservation.tryResize(RequestMemory.estimateBytes(request))
+            return RequestMemory.isReserved(request) || reservation.tryResize(RequestMemory.estimateBytes(request))
                     ? creditGate.trackRequest(
                             request, () -> linkGate.admitRequest(request, () -> dispatchRequest(route, request)))
                     : CompletableFuture.completedFuture(reservation.describeRefusal());

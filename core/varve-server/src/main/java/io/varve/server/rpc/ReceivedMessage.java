@@ -10,6 +10,7 @@ import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.QueuedWork;
 import io.varve.protocol.grpc.GrpcSettings;
+import io.varve.protocol.runtime.HeapLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -35,6 +36,9 @@ final class ReceivedMessage {
             }
         }
     };
+
+    /** Each network thread keeps its buffer, outside the memory pool. With its header, the array fits in one region of the heap. */
+    private static final int MAX_RETAINED_BYTES = HeapLimits.scaleToHeap(MAX_BUFFERED_BYTES - 1024);
 
     private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[0]);
 
@@ -102,8 +106,11 @@ final class ReceivedMessage {
         if (size > MAX_BUFFERED_BYTES) {
             return new ReceivedMessage(ByteString.EMPTY, detachable.detach(), size);
         }
+        if (size > MAX_RETAINED_BYTES) {
+            return new ReceivedMessage(readBytes(stream, new byte[size], size), null, size);
+        }
         if (BUFFER.get().length < size) {
-            BUFFER.set(new byte[Math.min(MAX_BUFFERED_BYTES, 2 * size)]);
+            BUFFER.set(new byte[Math.min(MAX_RETAINED_BYTES, 2 * size)]);
         }
         return new ReceivedMessage(readBytes(stream, BUFFER.get(), size), null, size);
     }

@@ -1,7 +1,6 @@
 package io.varve.server.rpc;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.MemoryPool;
@@ -41,11 +40,7 @@ record ServerCallContext(
     }
 
     /** Authorizes a request and reserves its memory, and only then bounds and parses it, on a background thread. */
-    CompletableFuture<Response> handleLargeRequest(ByteString borrowedBytes) throws IOException {
-        Request header = RequestScanner.parseHeader(borrowedBytes);
-        if (Requests.getKind(header) == Requests.Kind.READ) {
-            throw new InvalidProtocolBufferException("No read has " + borrowedBytes.size() + " bytes");
-        }
+    CompletableFuture<Response> handleLargeRequest(Request header, ByteString borrowedBytes) {
         String owner = caller.ownerFinder().apply(header);
         MemoryPool.Reservation reservation = flowControl.memoryPool().newReservation(Stage.REQUESTS, owner);
         Response failure = caller.denialFinder().apply(header);
@@ -63,7 +58,9 @@ record ServerCallContext(
                 .workerQueue()
                 .submitTurn(
                         owner,
-                        QueuedWork.Lane.MUTATION,
+                        Requests.getKind(header) == Requests.Kind.READ
+                                ? QueuedWork.Lane.READ
+                                : QueuedWork.Lane.MUTATION,
                         Requests.getTimeoutNanos(header),
                         () -> parseAndHandle(header, bytes, reservation))
                 .whenComplete((response, error) -> reservation.release())
@@ -74,14 +71,22 @@ record ServerCallContext(
     private CompletableFuture<Response> parseAndHandle(
             Request header, ByteString bytes, MemoryPool.Reservation reservation) {
         try {
-            if (!reservation.tryResize(
-                    RequestMemory.estimateBytes(bytes.size(), RequestScanner.countElements(bytes)))) {
+            long objectBytes = RequestScanner.estimateObjectBytes(bytes);
+            if (!reservation.tryResize(RequestMemory.estimateBytes(bytes.size(), 0) + objectBytes)) {
                 throw new ShedException(reservation.describeRefusal());
             }
             Request request = RequestScanner.parseRequest(bytes);
             // The node reserves for the parsed request within this call.
             reservation.release();
-            return caller.handler().handle(request);
+            if (Requests.getKind(request) != Requests.Kind.READ) {
+                return caller.handler().handle(request);
+            }
+            // For a read, the node's own estimate counts only the encoding.
+            MemoryPool.Reservation objects = flowControl.memoryPool().newPlanReservation(request);
+            if (!objects.tryResize(objectBytes)) {
+                throw new ShedException(objects.describeRefusal());
+            }
+            return caller.handler().handle(request).whenComplete((response, error) -> objects.release());
         } catch (IOException e) {
             return CompletableFuture.completedFuture(rejectRequest(header, e));
         }

@@ -206,17 +206,21 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
 
     /** Returns false if the request must wait for the memory of this stream's earlier reads. */
     private boolean tryDispatchRequest(long callId, ByteString bytes) {
+        Request header = Request.getDefaultInstance();
         CompletableFuture<Response> response;
         try {
             Request request = RequestScanner.parseIfSmall(bytes);
             if (request != null) {
                 return tryDispatchParsed(callId, request, bytes.size());
             }
-            response = isDraining ? CompletableFuture.completedFuture(DRAINING) : context.handleLargeRequest(bytes);
+            header = RequestScanner.parseHeader(bytes);
+            response = isDraining
+                    ? CompletableFuture.completedFuture(DRAINING)
+                    : context.handleLargeRequest(header, bytes);
         } catch (IOException e) {
             response = CompletableFuture.completedFuture(context.rejectRequest(Request.getDefaultInstance(), e));
         }
-        awaitResponse(callId, Request.getDefaultInstance(), response, bytes.size() + SMALL_RESPONSE_BYTES, 0);
+        awaitResponse(callId, header, response, bytes.size() + SMALL_RESPONSE_BYTES, 0);
         return true;
     }
 
@@ -303,17 +307,13 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     }
 
     private static int estimateResponseSize(Request request) {
-        // Thousands of these can wait at once, and must not stop the stream. Their responses are charged when they
+        // Thousands of these can wait at once, for a change or for memory, and must not stop the stream. Their
+        // responses are charged when they
         // exist.
-        if (request.hasWatch() || request.hasInternal()) {
+        if (request.hasWatch() || request.hasInternal() || Requests.isPlan(request)) {
             return SMALL_RESPONSE_BYTES;
         }
-        if (request.hasReadBlock()
-                || request.hasReadRows()
-                || request.hasEncodeRows()
-                || request.hasCopyRows()
-                || request.hasPlanUpsert()
-                || request.hasPlanChanges()) {
+        if (request.hasReadBlock() || request.hasReadRows() || request.hasEncodeRows()) {
             return Limits.MAX_BLOCK_METADATA_BYTES + getMaxBlockSize(request);
         }
         return switch (Requests.getKind(request)) {

@@ -74,13 +74,10 @@ final class UnaryCall extends ServerCall.Listener<ReceivedMessage> {
         Executor eventLoop = context.connection().eventLoop();
         try {
             Request request = RequestScanner.parseIfSmall(bytes);
-            if (request == null) {
-                context.handleLargeRequest(bytes).thenAcceptAsync(this::sendResponse, eventLoop);
-            } else {
-                context.handleRequest(request)
-                        .thenApply(response -> reserveOrShed(request, response))
-                        .thenAcceptAsync(this::sendResponse, eventLoop);
-            }
+            Request header = request == null ? RequestScanner.parseHeader(bytes) : request;
+            (request == null ? context.handleLargeRequest(header, bytes) : context.handleRequest(request))
+                    .thenApply(response -> reserveOrShed(header, response))
+                    .thenAcceptAsync(this::sendResponse, eventLoop);
         } catch (IOException e) {
             sendResponse(context.rejectRequest(Request.getDefaultInstance(), e));
         }

@@ -30,14 +30,22 @@ import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.InternalContext;
+import io.varve.protocol.v1.KeyFilter;
+import io.varve.protocol.v1.KeyRange;
+import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.PeerRequest;
+import io.varve.protocol.v1.PlanUpsert;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
+import io.varve.protocol.v1.RowMarks;
+import io.varve.protocol.v1.RowMove;
+import io.varve.protocol.v1.StoredRange;
+import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.VarveGrpc;
 import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
@@ -138,6 +146,74 @@ class RpcTest {
                 .addAllAddedBlocks(Collections.nCopies(Limits.MAX_BLOCKS_PER_COMMIT - 1, block));
 
         assertThat(send(request.build()).join()).isEqualTo(newEcho(request.build()));
+    }
+
+    @Test
+    void carriesCommitAtAllItsLimits() {
+        NewBlock block = BlockCodec.compressBlock(new byte[1])
+                .setMetadata(ByteString.copyFromUtf8("m"))
+                .setHead(StoredRange.newBuilder().setSize(1).setChecksum(1))
+                .setVerified(true)
+                .setDataChecksum(1)
+                .build();
+        int listCount = Limits.MAX_MARKED_BLOCKS_PER_COMMIT;
+        Request.Builder request = newRequest(1, 1).toBuilder();
+        TableChange.Builder change = request.getCommitBuilder()
+                .getChangesBuilder(0)
+                .addAllAddedBlocks(Collections.nCopies(Limits.MAX_BLOCKS_PER_COMMIT - 1, block))
+                .addAllCopyRowCounts(Collections.nCopies(Limits.MAX_BLOCKS_PER_COMMIT, 1))
+                .addDeletedRows(
+                        RowMarks.newBuilder().addAllRows(Collections.nCopies(Limits.MAX_DECLARED_ROWS_PER_COMMIT, 1)));
+        for (int blockId = 1; blockId <= listCount; blockId++) {
+            change.addMarks(RowMarks.newBuilder()
+                            .setBlockId(blockId)
+                            .addAllRows(Collections.nCopies(Limits.MAX_MARKED_ROWS_PER_COMMIT / listCount, 1)))
+                    .addMoves(RowMove.newBuilder()
+                            .setBlockId(blockId)
+                            .addAllOmittedRows(Collections.nCopies(Limits.MAX_MOVE_ENTRIES_PER_COMMIT / listCount, 1)));
+        }
+
+        assertThat(send(request.build()).join()).isEqualTo(newEcho(request.build()));
+    }
+
+    @Test
+    void carriesReadsWithManyFieldsOrBytes() {
+        handler = request -> CompletableFuture.completedFuture(Response.newBuilder()
+                .setKeyFilter(request.getListBlocks().getFilter())
+                .build());
+        ByteString key = ByteString.copyFrom(new byte[8]);
+        KeyFilter filter = KeyFilter.newBuilder()
+                .addAllRanges(Collections.nCopies(
+                        2048, KeyRange.newBuilder().setLower(key).setUpper(key).build()))
+                .build();
+        List<Request> reads = List.of(
+                Request.newBuilder()
+                        .setListBlocks(ListBlocks.newBuilder().setFilter(filter))
+                        .build(),
+                Request.newBuilder()
+                        .setPlanUpsert(PlanUpsert.newBuilder().addKeyRows(ByteString.copyFrom(new byte[32 << 20])))
+                        .build());
+
+        for (Request read : reads) {
+            assertThat(List.of(
+                            send(read).join(),
+                            VarveGrpc.newBlockingStub(channel).execute(read)))
+                    .containsOnly(handler.handle(read).join());
+        }
+    }
+
+    @Test
+    void rejectsDeeplyNestedMessages() {
+        KeyFilter filter =
+                KeyFilter.newBuilder().setStoredName("c".repeat(10_000)).build();
+        for (int depth = 0; depth < 200; depth++) {
+            filter = KeyFilter.newBuilder().addTerms(filter).build();
+        }
+        Request read = Request.newBuilder()
+                .setListBlocks(ListBlocks.newBuilder().setFilter(filter))
+                .build();
+
+        assertThat(send(read).join().getFailure().getMessage()).contains("nested more than 100 deep");
     }
 
     @Test
