@@ -121,7 +121,7 @@ A later run read every reused object again, so that exit code 0 meant a whole ba
 | Its size and token in the listing, against a fingerprint that the previous run recorded | Chosen. 8 bytes for each object. A mismatch costs a full read, so a store that changes its tokens only loses time |
 
 The fingerprint also covers what the source expects of the object, because two copies of a store can give one pack's key to different blocks.
-Bytes that change under an equal token are left to `backup verify`.
+Bytes that change under an equal token are left to `backup verify`. Since 0.6.0 this [needs `--trust-destination`](bugs/bug-backup-reused-corrupted-object.md).
 
 The table has the MB that three successive runs read from both stores, each after 5 MB of changes to a database of 10 GB. Each commit had one block of random bytes and a random idempotency key.
 A wrapper counted the bytes of each read on `file://` stores.

@@ -14,10 +14,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupCommandTest {
     @TempDir
@@ -100,6 +103,76 @@ class BackupCommandTest {
             CommandResult.runCommand(List.of("db", "drop", "acme", "--dry-run"), connection.toArray())
                     .assertExitCode(0);
         }
+    }
+
+    @Test
+    void repeatedRestoreOfAClusterIsAReplay() throws IOException {
+        List<String> create = createBackup(new byte[] {7});
+        List<String> restore = List.of(
+                "backup",
+                "restore",
+                "--output=json",
+                "--from=" + directory.resolve("backup").toUri(),
+                "--store=" + directory.resolve("restored").toUri());
+
+        for (boolean isReplay : List.of(false, true)) {
+            assertThat(CommandResult.runCommand(restore)
+                            .parseJson(0)
+                            .get("replayed")
+                            .booleanValue())
+                    .isEqualTo(isReplay);
+        }
+
+        CommandResult.runCommand(create).assertExitCode(0);
+        CommandResult.runCommand(restore).assertExitCode(1);
+    }
+
+    /** The file keeps its size and its version token. A run replaces a page of one database, and names an object of a cluster. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterBackupFindsCorruptedBytes(boolean isOfDatabase) throws IOException {
+        byte[] content = new byte[1 << 20];
+        new Random(1).nextBytes(content);
+        List<String> create = isOfDatabase ? createBackup(content, "acme") : createBackup(content);
+        try (Stream<Path> files = Files.walk(directory.resolve("backup"))) {
+            Path file = files.filter(path -> path.toFile().length() > content.length)
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[content.length / 2] ^= 1;
+            Files.write(file, bytes);
+        }
+
+        CommandResult.runCommand(create).assertExitCode(isOfDatabase ? 0 : 1);
+
+        CommandResult.runCommand(List.of(
+                        "backup",
+                        "verify",
+                        "--from=" + directory.resolve("backup").toUri()))
+                .assertExitCode(isOfDatabase ? 0 : 1);
+    }
+
+    /** Backs up a new store with one block, and returns that command. */
+    private List<String> createBackup(byte[] content, String... arguments) throws IOException {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        try (EmbeddedVarve source = EmbeddedVarve.open(store)) {
+            source.getClient().createDatabase("acme");
+            source.getClient()
+                    .getDatabase("acme")
+                    .newCommit()
+                    .addBlock("events", content)
+                    .commit();
+        }
+        List<String> command = Stream.concat(
+                        Stream.of(
+                                "backup",
+                                "create",
+                                "--store=" + store.toUri(),
+                                "--to=" + directory.resolve("backup").toUri()),
+                        Stream.of(arguments))
+                .toList();
+        CommandResult.runCommand(command).assertExitCode(0);
+        return command;
     }
 
     @Test

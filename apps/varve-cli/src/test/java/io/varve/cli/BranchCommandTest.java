@@ -135,8 +135,9 @@ class BranchCommandTest extends TableCommandTestBase {
         runJson("branch", "publish", database, "staging").assertExitCode(0);
         runJson("expire", database, "--keep-versions=1", "--yes").assertExitCode(0);
         String backup = directory.resolve("backup").toUri().toString();
-        CommandResult.runCommand(List.of(), "backup", "create", database, "--store", storeUri, "--to", backup)
-                .assertExitCode(0);
+        List<String> create = List.of("backup", "create", database, "--store=" + storeUri, "--to=" + backup);
+        assertThat(CommandResult.runCommand(create).assertExitCode(1).stderr()).contains("the branches [staging]");
+        CommandResult.runCommand(create, "--without-branches").assertExitCode(0);
         database += "-copy";
         runJson("backup", "restore", "--from", backup, "--as", database).assertExitCode(0);
 

@@ -14,6 +14,7 @@ import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupCheck;
+import io.varve.engine.backup.BackupOptions;
 import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.backup.ClusterRestore;
@@ -109,6 +110,17 @@ public final class BackupCommand {
                         "Replaces a backup that an earlier release made before the store was moved. Never pass it on a copy of the store.")
         private boolean adoptsBackup;
 
+        @Option(
+                names = "--without-branches",
+                description = "Backs up DB although it has branches, which that backup omits.")
+        private boolean omitsBranches;
+
+        @Option(
+                names = "--trust-destination",
+                description =
+                        "Reuses the objects of the earlier backup without reading them. That is much faster, but misses bytes that the destination has corrupted.")
+        private boolean trustsDestination;
+
         @Parameters(arity = "0..1", paramLabel = "DB", description = "Default: the whole cluster.")
         private @Nullable String database;
 
@@ -128,7 +140,7 @@ public final class BackupCommand {
                         (environment, progress) -> Backup.createBackup(
                                 source,
                                 sourceUri.toString(),
-                                adoptsBackup,
+                                new BackupOptions(adoptsBackup, omitsBranches, trustsDestination),
                                 backup,
                                 Objects.requireNonNullElse(database, ""),
                                 environment,
@@ -220,15 +232,28 @@ public final class BackupCommand {
             }
         }
 
+        private void runRestore(BiFunction<Environment, BackupProgress, CompletableFuture<BackupReport>> restore)
+                throws IOException {
+            printResult(awaitTransfer(
+                    "Restore",
+                    (environment, progress) -> restore.apply(environment, progress)
+                            .thenApply(report -> {
+                                if (progress.isReplay()) {
+                                    getInvocation()
+                                            .printMessage(
+                                                    "An earlier run has restored this backup there. This one changed nothing, so any later commits remain.");
+                                }
+                                return describeReport(report).add("replayed", progress.isReplay());
+                            })));
+        }
+
         private void restoreCluster(ObjectStore backup, URI destinationUri) throws IOException {
             try (ObjectStore destination = StoreOptions.openStore(destinationUri)) {
-                runTransfer(
-                        "Restore",
-                        (environment, progress) -> ClusterRestore.restoreCluster(
-                                        backup, destination, environment, progress)
-                                .thenCompose(report -> StoreAdmission.recordFirstLocation(
-                                                destination, environment, destinationUri.toString())
-                                        .thenApply(ignored -> report)));
+                runRestore((environment, progress) -> ClusterRestore.restoreCluster(
+                                backup, destination, environment, progress)
+                        .thenCompose(report -> StoreAdmission.recordFirstLocation(
+                                        destination, environment, destinationUri.toString())
+                                .thenApply(ignored -> report)));
             }
         }
 
@@ -249,10 +274,8 @@ public final class BackupCommand {
                     printResult(describeReport(report.transfer()).add("has_final_version", report.isFinal()));
                     return;
                 }
-                runTransfer(
-                        "Restore",
-                        (environment, progress) ->
-                                DatabaseRestore.restoreDatabase(backup, database, destination, environment, progress));
+                runRestore((environment, progress) ->
+                        DatabaseRestore.restoreDatabase(backup, database, destination, environment, progress));
             }
         }
     }

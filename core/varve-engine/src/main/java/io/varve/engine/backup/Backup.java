@@ -2,7 +2,6 @@ package io.varve.engine.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.varve.engine.catalog.Databases;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.identity.StoredRoots;
@@ -32,22 +31,28 @@ public final class Backup {
 
     private Backup() {}
 
-    /** Like the other overload, for a source that has no URI. */
+    /** Like the other overload, for a source that has no URI. It omits branches, and trusts {@code destination}. */
     public static CompletableFuture<BackupReport> createBackup(
             ObjectStore source,
             ObjectStore destination,
             String database,
             Environment environment,
             BackupProgress progress) {
-        return createBackup(source, "", /* adoptsBackup= */ false, destination, database, environment, progress);
+        return createBackup(
+                source,
+                "",
+                new BackupOptions(/* adoptsBackup= */ false, /* omitsBranches= */ true, /* trustsDestination= */ true),
+                destination,
+                database,
+                environment,
+                progress);
     }
 
-    /** Copies what {@code destination} lacks, and then replaces its previous backup. Nodes may write meanwhile. {@code database} is empty for the whole cluster.
-     * {@code adoptsBackup} accepts a backup whose source had another location. */
+    /** Copies what {@code destination} lacks, and then replaces its previous backup. Nodes may write meanwhile. {@code database} is empty for the whole cluster. */
     public static CompletableFuture<BackupReport> createBackup(
             ObjectStore source,
             String sourceUri,
-            boolean adoptsBackup,
+            BackupOptions options,
             ObjectStore destination,
             String database,
             Environment environment,
@@ -73,7 +78,7 @@ public final class Backup {
                                                             .setShardCount(identity.shardCount())
                                                             .build(),
                                                     origin,
-                                                    adoptsBackup),
+                                                    options),
                                             transfer.source().getEventLoop()));
                 })
                 .thenApply(progress::toReport);
@@ -85,10 +90,10 @@ public final class Backup {
     }
 
     private static CompletableFuture<BackupFooter> runBackup(
-            Transfer transfer, BackupFooter description, Source source, boolean adoptsBackup) {
+            Transfer transfer, BackupFooter description, Source source, BackupOptions options) {
         Streams streams = new Streams(transfer.source(), StreamOptions.READ_ONLY, new StoredRoots());
         String database = description.getDatabase();
-        // A misspelled name must not claim the destination.
+        // A refused backup, as of a misspelled name, must not claim the destination.
         CompletableFuture<?> nameCheck = database.isEmpty()
                 ? completedFuture(null)
                 : SnapshotRetry.runAttempts(
@@ -99,16 +104,17 @@ public final class Backup {
                                                 Requests.getShard(database, description.getShardCount())),
                                         streams,
                                         transfer.cache())
-                                .readLatest(view -> Databases.getDatabase(view, database)));
+                                .readLatest(view -> DatabaseBackup.checkDatabase(view, database, options)));
         return nameCheck
-                .thenCompose(ignored -> BackupHead.beginRun(transfer, database, source.store(), adoptsBackup))
+                .thenCompose(ignored -> BackupHead.beginRun(transfer, database, source.store(), options.adoptsBackup()))
                 .thenCompose(head -> {
                     BackupFooter.Builder next =
                             source.store().recordIn(head.footer().toBuilder().mergeFrom(description));
                     next.setStartTimeMs(correctStartMillis(next.getStartTimeMs(), source, transfer.destination()));
                     CompletableFuture<BackupHead> run = database.isEmpty()
-                            ? new ClusterBackup(streams, head, description.getShardCount()).runBackup(transfer, next)
-                            : DatabaseBackup.runBackup(transfer, head, streams, next);
+                            ? new ClusterBackup(streams, head, description.getShardCount(), options)
+                                    .runBackup(transfer, next)
+                            : DatabaseBackup.runBackup(transfer, head, streams, next, options);
                     return run.exceptionallyCompose(error -> sweepAndFail(transfer, head, error));
                 })
                 .thenCompose(published ->

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the object that names the complete backup of a store. {@code format} has the source's cluster id. */
-record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
+record BackupHead(ObjectFormat format, int formatVersion, BackupFooter footer, String token) {
     private static final String KEY = ClusterIdentity.BACKUP_KEY;
     private static final String SUPERSEDED_MESSAGE = "Another backup to the same destination has superseded this one";
 
@@ -27,6 +27,7 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                     ObjectFormat format = ObjectFormat.detectFormat(key, object);
                     return new BackupHead(
                             format,
+                            ObjectFormat.getFormatVersion(key, object),
                             format.decodeFooter(key, object).parse(ObjectType.BACKUP, BackupFooter.parser()),
                             object.token());
                 })
@@ -60,7 +61,7 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                     .setNonce(store.getEnvironment().getRandom().nextLong());
             if (previous.isEmpty()) {
                 return transfer.requireEmptyDestination()
-                        .thenCompose(ignored -> writeHead(transfer, null, next.build()));
+                        .thenCompose(ignored -> writeHead(transfer, null, ObjectFormat.FORMAT_VERSION, next.build()));
             }
             checkState(
                     previous.get().format.equals(store.getFormat()),
@@ -75,7 +76,9 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
             return store.readObject(ClusterIdentity.KEY, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
                     .thenCompose(identity -> {
                         checkNoCluster(identity.isPresent(), ClusterIdentity.KEY);
-                        return writeHead(transfer, previous.get().token, next.build());
+                        // The release that made the published backup must be able to restore it until this run replaces
+                        // it.
+                        return writeHead(transfer, previous.get().token, previous.get().formatVersion, next.build());
                     });
         });
     }
@@ -116,15 +119,21 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                     return writeHead(
                             transfer,
                             token,
+                            ObjectFormat.FORMAT_VERSION,
                             next.setPublishedRun(footer.getStartedRun()).build());
                 });
     }
 
     private static CompletableFuture<BackupHead> writeHead(
-            Transfer transfer, @Nullable String token, BackupFooter footer) {
-        return transfer.tryWriteObject(KEY, token, ObjectContent.fromMessage(footer))
+            Transfer transfer, @Nullable String token, int formatVersion, BackupFooter footer) {
+        ObjectFormat format = transfer.destination().getFormat();
+        return transfer.tryWriteBytes(
+                        KEY,
+                        token,
+                        format.encodeInFormatVersion(KEY, ObjectType.BACKUP, footer.toByteString(), formatVersion))
                 .thenApply(newToken -> new BackupHead(
-                        transfer.destination().getFormat(),
+                        format,
+                        formatVersion,
                         footer,
                         newToken.orElseThrow(() -> new IllegalStateException(SUPERSEDED_MESSAGE))));
     }

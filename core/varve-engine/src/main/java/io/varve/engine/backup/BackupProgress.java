@@ -11,6 +11,7 @@ public final class BackupProgress {
     private long copiedBytes;
     private long reusedObjectCount;
     private volatile boolean mayHaveEffect;
+    private volatile boolean isReplay;
 
     /** {@code listener} receives the size of each copied object, one call at a time. */
     public BackupProgress(LongConsumer listener) {
@@ -20,6 +21,15 @@ public final class BackupProgress {
     /** Returns whether a restore has changed its destination, or a backup may have replaced the previous one. */
     public boolean mayHaveEffect() {
         return mayHaveEffect;
+    }
+
+    /** Returns whether an earlier run had already completed this restore. */
+    public boolean isReplay() {
+        return isReplay;
+    }
+
+    void recordReplay() {
+        isReplay = true;
     }
 
     void recordEffect() {

@@ -43,10 +43,12 @@ final class ClusterBackup {
 
     private final Streams streams;
     private final BackupHead head;
+    private final BackupOptions options;
     private final int maxSectionCount;
     private final Map<Integer, CopiedState> deferredStates = new ConcurrentHashMap<>();
 
-    ClusterBackup(Streams streams, BackupHead head, int shardCount) {
+    ClusterBackup(Streams streams, BackupHead head, int shardCount, BackupOptions options) {
+        this.options = options;
         this.maxSectionCount = Math.min(MAX_PACK_SECTION_COUNT, MAX_TOTAL_SECTION_COUNT / shardCount);
         this.streams = streams;
         this.head = head;
@@ -67,7 +69,8 @@ final class ClusterBackup {
                             Inventory inventory = new Inventory(
                                     transfer,
                                     stored,
-                                    previous.map(image -> image.snapshot.getObjectFingerprintsList())
+                                    previous.filter(image -> options.trustsDestination())
+                                            .map(image -> image.snapshot.getObjectFingerprintsList())
                                             .orElse(List.of()));
                             return SnapshotRetry.runAttempts(
                                     transfer.source(),

@@ -2,6 +2,7 @@ package io.varve.engine.backup;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.IndexManifest;
@@ -59,6 +60,12 @@ public final class ClusterRestore {
                     .build();
             return ClusterIdentity.read(destination, environment)
                     .thenCombine(BackupHead.readHead(destination, environment, MARKER_KEY), (identity, marker) -> {
+                        if (marker.isEmpty()
+                                && identity.filter(cluster -> isRestoredFrom(cluster, backup))
+                                        .isPresent()) {
+                            progress.recordReplay();
+                            return CompletableFuture.<Void>completedFuture(null);
+                        }
                         boolean isResumed =
                                 marker.isPresent() && marker.get().footer().equals(backup);
                         checkState(
@@ -82,6 +89,17 @@ public final class ClusterRestore {
                     })
                     .thenCompose(restore -> restore.thenApply(ignored -> progress.toReport(backup)));
         });
+    }
+
+    private static boolean isRestoredFrom(ClusterIdentity cluster, BackupFooter backup) {
+        return cluster.footer().hasRestoredBackupId()
+                && cluster.footer().getRestoredBackupId() == computeBackupId(backup);
+    }
+
+    /** The nonce of {@code backup} is the id in its objects. */
+    private static long computeBackupId(BackupFooter backup) {
+        return Hashing.xxh3_64()
+                .hashLongLongLongToLong(backup.getNonce(), backup.getPublishedRun(), backup.getStartTimeMs());
     }
 
     private static CompletableFuture<Void> continueRestore(
@@ -115,6 +133,7 @@ public final class ClusterRestore {
                                 ObjectType.CLUSTER,
                                 ByteString.EMPTY,
                                 ClusterIdentity.newFooter(transfer.destination().getFormat(), backup.getShardCount())
+                                        .setRestoredBackupId(computeBackupId(backup))
                                         .build()
                                         .toByteString())))
                 .thenCompose(ignored -> transfer.destination()

@@ -1,17 +1,22 @@
 package io.varve.engine.backup;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
 import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.catalog.DatabaseLineage;
+import io.varve.engine.catalog.Databases;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.BackupPage;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.index.IndexView;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.Requests;
 import io.varve.storage.ListPage;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,21 +34,27 @@ final class DatabaseBackup {
 
     private final Transfer transfer;
     private final BackupHead head;
+    private final BackupOptions options;
     private final Inventory inventory;
     private final Map<String, String> keysByHash = new HashMap<>();
 
-    private DatabaseBackup(Transfer transfer, BackupHead head, Map<String, ListPage.Entry> storedPages) {
+    private DatabaseBackup(
+            Transfer transfer, BackupHead head, Map<String, ListPage.Entry> storedPages, BackupOptions options) {
+        this.options = options;
         this.transfer = transfer;
         this.head = head;
-        this.inventory = new Inventory(transfer, storedPages, head.footer().getPageFingerprintsList());
+        this.inventory = new Inventory(
+                transfer,
+                storedPages,
+                options.trustsDestination() ? head.footer().getPageFingerprintsList() : List.of());
         findReusablePages(storedPages.keySet());
     }
 
     static CompletableFuture<BackupHead> runBackup(
-            Transfer transfer, BackupHead head, Streams streams, BackupFooter.Builder next) {
+            Transfer transfer, BackupHead head, Streams streams, BackupFooter.Builder next, BackupOptions options) {
         int shard = Requests.getShard(next.getDatabase(), next.getShardCount());
         return listPages(transfer)
-                .thenApply(storedPages -> new DatabaseBackup(transfer, head, storedPages))
+                .thenApply(storedPages -> new DatabaseBackup(transfer, head, storedPages, options))
                 .thenCompose(backup -> SnapshotRetry.runAttempts(
                         transfer.source(),
                         () -> ShardImage.readLatest(transfer, streams, shard)
@@ -51,9 +62,22 @@ final class DatabaseBackup {
                 .thenCompose(ignored -> head.publishRun(transfer, next));
     }
 
+    /** Returns the entry of {@code name}. Fails if it is absent, or if the backup would lack branches without the operator's consent. */
+    static DatabaseEntry checkDatabase(IndexView view, String name, BackupOptions options) {
+        DatabaseEntry database = Databases.getDatabase(view, name);
+        List<String> branches = DatabaseExport.listOmittedBranches(view, name);
+        checkState(
+                options.omitsBranches() || branches.isEmpty(),
+                "Database '%s' has the branches %s, which a backup of one database cannot hold. Back up the cluster, drop them, or pass --without-branches",
+                name,
+                branches);
+        return database;
+    }
+
     private CompletableFuture<Void> copyImage(ShardImage image, BackupFooter.Builder next) {
         PageReader reader = new PageReader(image, next.getDatabase(), next);
         return PreviousBackup.checkDatabase(transfer, head.footer(), image)
+                .thenCompose(checked -> image.index.read(view -> checkDatabase(view, next.getDatabase(), options)))
                 .thenCompose(checked ->
                         image.index.read(view -> DatabaseLineage.findLastRequestId(view, next.getDatabase())))
                 .thenCompose(requestId -> {

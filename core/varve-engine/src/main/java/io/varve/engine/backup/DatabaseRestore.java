@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.varve.engine.catalog.DatabaseExport;
+import io.varve.engine.catalog.DatabaseImport;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.identity.StoreAdmission;
@@ -160,8 +161,13 @@ public final class DatabaseRestore {
             return completedFuture(null);
         }
         return reader.get()
-                .thenCompose(page -> sendPage(encodeCopyPage(index, page))
-                        .thenRun(() -> progress.recordCopy(page.getSerializedSize())));
+                .thenCompose(page -> sendPage(encodeCopyPage(index, page)).thenRun(() -> {
+                    if (progress.isReplay()) {
+                        progress.recordReuse();
+                    } else {
+                        progress.recordCopy(page.getSerializedSize());
+                    }
+                }));
     }
 
     /** Repeats {@code page} while the leader is still deleting the entries of the dropped database. */
@@ -175,7 +181,9 @@ public final class DatabaseRestore {
                         .thenComposeAsync(
                                 nextIndex -> {
                                     nextPageIndex = nextIndex;
-                                    if (nextIndex > 0) {
+                                    if (nextIndex == DatabaseImport.COMPLETE_PAGE_INDEX) {
+                                        progress.recordReplay();
+                                    } else if (nextIndex > 0) {
                                         progress.recordEffect();
                                     }
                                     checkState(

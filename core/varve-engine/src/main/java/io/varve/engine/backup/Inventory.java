@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  * The objects under one prefix of a destination, and which of them are known to be intact. Confined to the transfer's event loop.
  *
  * <p>A run records a <b>fingerprint</b> of each object that it has written or read in full: a hash of its key, size and version token,
- * and of what the source expects it to contain. The next run reuses an object with a recorded fingerprint without reading it. Any write
+ * and of what the source expects it to contain. A next run that trusts the destination reuses an object with a recorded fingerprint without reading it. Any write
  * through the store changes the token, and a copy of the source that gives the key to other content changes the expectation.
  */
 final class Inventory {

@@ -106,8 +106,13 @@ record Transfer(
 
     /** Creates {@code key}, or replaces its version {@code token}. The result is empty if that condition fails. */
     CompletableFuture<Optional<String>> tryWriteObject(String key, @Nullable String token, ObjectContent content) {
-        ByteBuffer bytes =
-                destination.getFormat().encodeObject(key, content.type(), List.of(content.body()), content.footer());
+        return tryWriteBytes(
+                key,
+                token,
+                destination.getFormat().encodeObject(key, content.type(), List.of(content.body()), content.footer()));
+    }
+
+    CompletableFuture<Optional<String>> tryWriteBytes(String key, @Nullable String token, ByteBuffer bytes) {
         CompletableFuture<Optional<String>> write = token == null
                 ? destination.createObject(key, bytes, Priority.BACKGROUND)
                 : destination.swapObject(key, token, bytes, Priority.BACKGROUND);

@@ -82,12 +82,7 @@ public final class CopyState {
     static void adoptPolicy(Decision decision, Request request, DatabaseEntry.Builder database, SourcePolicy source) {
         if (request.getRestorePage().getSourceDatabase().isEmpty()) {
             database.setAwaitsFinalVersion(!source.getIsFinal()).setUpdateTimeUs(decision.getLeaderUptimeMicros());
-            Policies.replacePolicy(
-                    decision,
-                    request.getDatabase(),
-                    Policies.toMessage(source.getPolicy()).toBuilder()
-                            .setReadOnly(true)
-                            .build());
+            CopiedPolicies.adoptPolicy(decision, request.getDatabase(), source.getPolicy());
         }
     }
 

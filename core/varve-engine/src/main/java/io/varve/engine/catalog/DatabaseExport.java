@@ -17,6 +17,7 @@ import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.ObjectFormat;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Manifest;
@@ -128,7 +129,8 @@ public final class DatabaseExport {
         DatabaseEntry.Builder exported = Databases.DATABASES
                 .parseValue(page.getEntries(0).getValue())
                 .toBuilder()
-                .clearOrigins();
+                .clearOrigins()
+                .clearRestoredBackupId();
         if (!clusterId.isEmpty()) {
             exported.addAllOrigins(Timelines.listOrigins(clusterId, name, stored));
         }
@@ -140,6 +142,16 @@ public final class DatabaseExport {
                 .setPolicy(policy)
                 .setIsFinal(policy.getReadOnly() && !stored.getAwaitsFinalVersion());
         return described.build();
+    }
+
+    /** Returns the names of the branches of {@code name}, none of which is exported. */
+    public static List<String> listOmittedBranches(IndexView view, String name) {
+        return Branches.listItems(view, name).stream()
+                .map(Branches.Item::name)
+                .filter(branch -> Branches.findLiveBranch(view, branch) != null)
+                .map(BranchNames::getBranch)
+                .distinct()
+                .toList();
     }
 
     /** Returns the lowest version at which a copy is sure to have {@code entry}, or 0 for one that an update does not add by version. */

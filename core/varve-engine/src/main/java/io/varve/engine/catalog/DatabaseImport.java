@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a database from the pages of a {@link DatabaseExport}. Until the last page, its entry is that of a dropped one. */
 public final class DatabaseImport {
+    /** The receipt's page index for a restore that has already ended. */
+    public static final int COMPLETE_PAGE_INDEX = Integer.MAX_VALUE;
+
     /** The outcomes that this cluster has under the name of the import. */
     public interface Ledger {
         /** Records that the source of the backup decided {@code ids}, except those that took effect in this cluster. */
@@ -55,6 +58,12 @@ public final class DatabaseImport {
             return DatabaseUpdate.decideStep(decision, request, ledger);
         }
         DatabaseEntry stored = Databases.findEntry(decision.getView(), name);
+        if (stored != null
+                && !stored.getDropped()
+                && stored.hasRestoredBackupId()
+                && stored.getRestoredBackupId() == page.getBackupId()) {
+            return newResponse(decision, request, COMPLETE_PAGE_INDEX);
+        }
         PendingImport.Builder pending = continueImport(decision, request, stored);
         int index = pending.getNextPageIndex();
         checkPage(page, Integer.compareUnsigned(page.getIndex(), index) <= 0, "is ahead of page " + index);
@@ -85,11 +94,13 @@ public final class DatabaseImport {
                 Databases.putDatabase(decision, name, database);
             }
         }
+        return newResponse(decision, request, pending.getNextPageIndex());
+    }
+
+    private static Response newResponse(Decision decision, Request request, int nextPageIndex) {
         return Response.newBuilder()
                 .setReceipt(Databases.newReceipt(
-                        request,
-                        pending.getNextPageIndex(),
-                        decision.getWallTime().millis()))
+                        request, nextPageIndex, decision.getWallTime().millis()))
                 .build();
     }
 
@@ -182,6 +193,7 @@ public final class DatabaseImport {
     static void recordImport(Decision decision, DatabaseEntry.Builder database) {
         database.setImportPosition(decision.getLogPosition())
                 .setImportVersion(database.getVersion())
+                .clearRestoredBackupId()
                 .setCreationTimeUs(decision.getLeaderUptimeMicros());
     }
 
@@ -196,6 +208,9 @@ public final class DatabaseImport {
         }
         if (pending.hasSourcePolicy()) {
             CopyState.adoptPolicy(decision, request, database, pending.getSourcePolicy());
+        } else {
+            database.setRestoredBackupId(pending.getBackupId());
+            CopiedPolicies.keepRetention(decision, name, pending.getSourceRetentionMs());
         }
         if (isOwnRestore(pending)) {
             publishAfterDrop(decision, request, database, pending.getDroppedEntry());
@@ -278,6 +293,8 @@ public final class DatabaseImport {
             Family family = DatabaseExport.getFamily(entry).family;
             checkPage(page, (family == Family.DATABASES) == (database == null), "has a misplaced " + family + " entry");
             if (family == Family.DATABASES) {
+                pending.setSourceRetentionMs(CopiedPolicies.getRetentionMillis(
+                        content.getSourcePolicy().getPolicy()));
                 database = importDatabase(DatabaseEntry.parseFrom(entry.getValue()), page, pending);
                 continue;
             }

@@ -104,6 +104,17 @@ public final class Policies {
     /** Returns each setting from the policy of the database, or else from the longest prefix that has it. A branch has its parent's. */
     static PolicyEntry resolvePolicy(IndexView view, String databaseOrBranch) {
         String name = BranchNames.getDatabase(databaseOrBranch);
+        return hasPolicies(view)
+                ? overridePolicy(resolvePrefixes(view, name), findOwnPolicy(view, name))
+                : PolicyEntry.getDefaultInstance();
+    }
+
+    static @Nullable PolicyEntry findOwnPolicy(IndexView view, String name) {
+        return POLICIES.get(view, encodeKey(false, name));
+    }
+
+    /** Returns the policy that {@code name} has without one of its own. */
+    static PolicyEntry resolvePrefixes(IndexView view, String name) {
         PolicySummary summary = SUMMARY.get(view, SUMMARY_KEY);
         PolicyEntry policy = PolicyEntry.getDefaultInstance();
         if (summary == null) {
@@ -118,7 +129,7 @@ public final class Policies {
                 policy = overridePolicy(policy, POLICIES.get(view, key));
             }
         }
-        return overridePolicy(policy, POLICIES.get(view, encodeKey(false, name)));
+        return policy;
     }
 
     /** Returns the oldest retained version if the leader must apply the marks that it has, and otherwise zero. */

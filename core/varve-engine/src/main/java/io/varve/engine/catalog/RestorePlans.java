@@ -51,6 +51,11 @@ public final class RestorePlans {
         if (isInHistory && stored.getDropped()) {
             return plan.build();
         }
+        if (!firstPage.getSourceDatabase().isEmpty() && !isStagingCopy(stored, firstPage)) {
+            throw newRefusal(
+                    "The name '%s' belongs to a database that is no staging copy of '%s'; check the order of the two names, or pass a new one to --as"
+                            .formatted(name, firstPage.getSourceDatabase()));
+        }
         if (isInHistory && firstPage.getSourceDatabase().isEmpty() && isInUse(view, name, stored)) {
             throw newRefusal(
                     "Database '%s' is writable in this cluster, and an update would replace its tags and its policy. If it is to become a copy, make it read-only first"
@@ -72,10 +77,13 @@ public final class RestorePlans {
                                 .formatted(target.getVersion(), name, source.getVersion()));
     }
 
-    /** Returns whether {@code stored} is writable, and was created here or has been moved here. A plain restore is writable by default. */
+    /** Returns whether {@code stored} is writable, and more than an unchanged plain restore, which is writable by default. */
     private static boolean isInUse(IndexView view, String name, DatabaseEntry stored) {
-        return (stored.getOriginsCount() == 0 || stored.hasUpdateTimeUs())
-                && !ReadOnly.refusesCommits(Policies.resolvePolicy(view, name), stored);
+        return !ReadOnly.refusesCommits(Policies.resolvePolicy(view, name), stored)
+                && (!Timelines.isLatestVersionListed(stored)
+                        || stored.hasUpdateTimeUs()
+                        || Tags.listAllTags(view, name, stored).stream()
+                                .anyMatch(tag -> tag.getTagId() > stored.getImportPosition()));
     }
 
     /** Returns whether {@code stored} was restored under another name from a database with the name that {@code page} has. */

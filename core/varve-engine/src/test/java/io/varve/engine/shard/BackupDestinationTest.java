@@ -14,13 +14,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.varve.engine.backup.Backup;
+import io.varve.engine.backup.BackupOptions;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.storage.ByteRange;
 import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ForwardingObjectStore;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
 import io.varve.testkit.StoreConnection;
 import io.varve.testkit.Testbed;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +111,34 @@ class BackupDestinationTest extends BackupTestBase {
 
         assertThatThrownBy(() -> fixture.environment.await(restore)).hasMessageContaining("The destination has lost");
         assertThat(readObjects(destination)).doesNotContainKey("cluster");
+    }
+
+    @Test
+    void interruptedRunKeepsTheFormatVersionOfThePublishedBackup() {
+        leader.execute(fixture.newCommit("first"));
+        createBackup("");
+        ObjectStore objects = backupTestbed.store().getObjects();
+        Supplier<StoredObject> headReader =
+                () -> objects.get("backup", ByteRange.all()).join().orElseThrow();
+        ObjectFormat format = ObjectFormat.detectFormat("backup", headReader.get());
+        ByteBuffer oldHead = format.encodeInFormatVersion(
+                "backup",
+                ObjectType.BACKUP,
+                format.decodeFooter("backup", headReader.get()).bytes(),
+                2);
+        objects.compareAndSwap("backup", headReader.get().token(), oldHead).join();
+        String oldToken = headReader.get().token();
+        ObjectStore destination = backupTestbed.connectStore("backup");
+        CompletableFuture<?> run =
+                Backup.createBackup(fixture.connectStore(), destination, "", fixture.environment, newProgress());
+
+        while (headReader.get().token().equals(oldToken)) {
+            fixture.environment.runFor(Duration.ofNanos(100_000));
+        }
+
+        assertThat(ObjectFormat.getFormatVersion("backup", headReader.get())).isEqualTo(2);
+        fixture.environment.await(run);
+        assertThat(ObjectFormat.getFormatVersion("backup", headReader.get())).isEqualTo(ObjectFormat.FORMAT_VERSION);
     }
 
     @Test
@@ -187,7 +223,7 @@ class BackupDestinationTest extends BackupTestBase {
         fixture.environment.await(Backup.createBackup(
                 new Source(),
                 uri,
-                adoptsBackup,
+                new BackupOptions(adoptsBackup, /* omitsBranches= */ false, /* trustsDestination= */ true),
                 backupTestbed.connectStore("backup"),
                 scope,
                 fixture.environment,

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A later run reads only what is new, and {@link BackupCheck} reads everything. */
+/** A later run that trusts its destination reads only what is new, and {@link BackupCheck} reads everything. */
 class IncrementalBackupTest extends BackupTestBase {
     private static final int BLOCK_BYTES = 1 << 20;
 

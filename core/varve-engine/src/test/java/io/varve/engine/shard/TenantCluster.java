@@ -129,13 +129,13 @@ final class TenantCluster implements CopyUpdater.Target {
     }
 
     CopyUpdater.Report updateDatabase(ObjectStore backup, String name) {
-        return updateDatabase(backup, name, Integer.MAX_VALUE);
+        return updateDatabase(backup, DATABASE, name, Integer.MAX_VALUE);
     }
 
     /** Returns whether the update has completed within {@code maxStepCount} requests. */
     boolean tryUpdateDatabase(ObjectStore backup, String name, int maxStepCount) {
         try {
-            updateDatabase(backup, name, maxStepCount);
+            updateDatabase(backup, DATABASE, name, maxStepCount);
             return true;
         } catch (RuntimeException e) {
             if (!String.valueOf(e.getMessage()).contains(INTERRUPTION_MESSAGE)) {
@@ -145,10 +145,10 @@ final class TenantCluster implements CopyUpdater.Target {
         }
     }
 
-    private CopyUpdater.Report updateDatabase(ObjectStore backup, String name, int maxStepCount) {
+    CopyUpdater.Report updateDatabase(ObjectStore backup, String sourceName, String name, int maxStepCount) {
         remainingStepCount = maxStepCount;
         return fixture.environment.await(CopyUpdater.updateDatabase(
-                backup, DATABASE, newDestination(name), this, fixture.environment, newProgress()));
+                backup, sourceName, newDestination(name), this, fixture.environment, newProgress()));
     }
 
     private DatabaseRestore.Destination newDestination(String name) {

@@ -381,6 +381,68 @@ class TenantMoveTest {
     }
 
     @Test
+    void updateUnderAnotherNameRefusesADatabaseThatIsNoStagingCopy() {
+        first.updateDatabase(first.createBackup(), STAGING);
+        first.commit(first.newCommit("trial").setDatabase(STAGING));
+        ObjectStore backup = first.createBackup(new MemoryObjectStore(), STAGING);
+
+        assertThatThrownBy(() -> first.updateDatabase(backup, STAGING, DATABASE, Integer.MAX_VALUE))
+                .hasMessageContainingAll("UPDATE_REFUSED", "no staging copy");
+
+        assertThat(first.readLatest(DATABASE)).containsExactly("one");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updateRefusesARestoredDatabaseThatHasBeenUsed(boolean hasCommit) {
+        second.restoreDatabase(first.createBackup(), DATABASE);
+        second.commit(hasCommit ? second.newCommit("two") : newTag(second, "audit", 1));
+        TenantCluster third = new TenantCluster(3, ClusterBackupTest.OPTIONS);
+        third.updateDatabase(second.createBackup(), DATABASE);
+
+        assertUpdateRefused(second, third.createBackup(), "is writable");
+
+        second.commit(second.newCommit("three"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prefixOfTheNewClusterExpiresNoVersionThatTheSourceKept(boolean isMove) {
+        first.commit(first.newCommit("two"));
+        second.commit(second.newRequest(DATABASE)
+                .setSetPolicy(SetPolicy.newBuilder()
+                        .setDatabasePrefix("")
+                        .setSettings(
+                                PolicySettings.newBuilder().setRetentionMs(1000).setMaxBytes(1))));
+
+        if (isMove) {
+            move(first, second);
+            second.commit(second.newCommit("three"));
+        } else {
+            second.restoreDatabase(first.createBackup(), DATABASE);
+        }
+        second.fixture.environment.runFor(Duration.ofMinutes(10));
+
+        assertThat(second.leader.readTable(DATABASE, 1)).containsExactly("one");
+    }
+
+    @Test
+    void repeatedRestoreSucceedsAndKeepsLaterCommits() {
+        ObjectStore backup = first.createBackup();
+        second.restoreDatabase(backup, DATABASE);
+        second.commit(second.newCommit("two"));
+
+        second.restoreDatabase(backup, DATABASE);
+
+        assertThat(second.readLatest(DATABASE)).containsExactly("one", "two");
+        first.commit(first.newCommit("other"));
+        assertThatThrownBy(() -> second.restoreDatabase(first.createBackup(), DATABASE))
+                .hasMessageContaining("DATABASE_EXISTS");
+        second.dropDatabase(DATABASE);
+        assertThatThrownBy(() -> second.restoreDatabase(backup, DATABASE)).hasMessageContaining("DATABASE_EXISTS");
+    }
+
+    @Test
     void unchangedStagingCopyKeepsItsNumbersAndStaysWritable() {
         first.restoreDatabase(first.createBackup(), STAGING);
         first.commit(first.newCommit("two"));

@@ -51,7 +51,9 @@ final class StoreChecks {
                 .collect(Collectors.toMap(tenant -> tenant, tenant -> tenant.history.getLatestVersion()));
         Stream<String> arguments =
                 Stream.of("backup", "create", "--store=" + cluster.getStoreUri(), "--to=" + getUri("backup"));
-        runCommand(Stream.concat(arguments, isClusterBackup() ? Stream.empty() : Stream.of(backupTenants.get(0).name))
+        runCommand(Stream.concat(
+                        arguments,
+                        isClusterBackup() ? Stream.empty() : Stream.of(backupTenants.get(0).name, "--without-branches"))
                 .toArray(String[]::new));
         minBackupVersions = versions;
         report.countEvent("backup." + phase);
