@@ -9,6 +9,7 @@ A copy also has its original's record. So a store now keeps its id only if all r
 That narrows R42: the original cannot have a record of its copy, so at most one store keeps the id. Probing the other fingerprint's URI would prove nothing, because a rehearsal
 often cannot reach production, and production may have moved since. The legacy streams of a store with a provisional id are now all undecided (R18), so it claims no zone through them.
 
-`store fork` accepts such a copy, also one that 0.5.0 has already upgraded. Nodes still start on the latter under its id, because it looks like a store that 0.4.0 moved, whose clients have that id by now.
+`store fork` accepts such a copy, also one that 0.5.0 has already upgraded. A node refuses the latter if it reaches the original, and finds that upgraded and with the same id.
+Otherwise it starts, because the store equals one that 0.4.0 moved, whose clients have that id by now. That check costs each start on a store from 0.4.0 one listing, and up to 5 s if an earlier location is silent.
 
 The cost: a store that was moved or rewritten under 0.4.0 gets a new id in its upgrade, and needs `store adopt` if it has a zonal log. `LegacyCopyTest` shows the bug.

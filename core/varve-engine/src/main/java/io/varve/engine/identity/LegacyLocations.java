@@ -51,6 +51,18 @@ record LegacyLocations(Map<String, String> urisByKey) {
 
     /** Reads the records of the nodes, whose writes could fail, and those of the zonal streams. */
     static CompletableFuture<LegacyLocations> readLocations(StoreClient store) {
+        return readNodeRecords(store).thenCombine(ZonalLog.readStreams(store), (records, log) -> {
+            Map<String, String> urisByKey = new HashMap<>(records.urisByKey);
+            for (ZonesFooter zones : log.getFooters()) {
+                if (!zones.getOwnerUri().isEmpty()) {
+                    urisByKey.put(computeKey(zones.getOwnerUri(), zones.getOwnerFingerprint()), zones.getOwnerUri());
+                }
+            }
+            return new LegacyLocations(urisByKey);
+        });
+    }
+
+    static CompletableFuture<LegacyLocations> readNodeRecords(StoreClient store) {
         Map<String, String> urisByKey = new HashMap<>();
         return store.listPages(
                         KEY_PREFIX,
@@ -70,16 +82,7 @@ record LegacyLocations(Map<String, String> urisByKey) {
                                         .toList())
                                 .thenAccept(entries -> entries.forEach(entry ->
                                         entry.ifPresent(found -> urisByKey.put(found.getKey(), found.getValue())))))
-                .thenCompose(ignored -> ZonalLog.readStreams(store))
-                .thenApply(log -> {
-                    for (ZonesFooter zones : log.getFooters()) {
-                        if (!zones.getOwnerUri().isEmpty()) {
-                            urisByKey.put(
-                                    computeKey(zones.getOwnerUri(), zones.getOwnerFingerprint()), zones.getOwnerUri());
-                        }
-                    }
-                    return new LegacyLocations(urisByKey);
-                });
+                .thenApply(ignored -> new LegacyLocations(urisByKey));
     }
 
     List<String> listUris() {
@@ -110,8 +113,16 @@ record LegacyLocations(Map<String, String> urisByKey) {
     }
 
     boolean hasOtherFingerprint(String fingerprint) {
+        return !listUrisWithOtherFingerprint(fingerprint).isEmpty();
+    }
+
+    List<String> listUrisWithOtherFingerprint(String fingerprint) {
         return urisByKey.entrySet().stream()
-                .anyMatch(entry -> !entry.getKey().equals(computeKey(entry.getValue(), fingerprint)));
+                .filter(entry -> !entry.getKey().equals(computeKey(entry.getValue(), fingerprint)))
+                .map(Map.Entry::getValue)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private static String computeKey(String uri, String fingerprint) {

@@ -123,12 +123,39 @@ public final class StoreAdmission {
         if (uri.isEmpty()) {
             return completedFuture(matchesFingerprint(identity, fingerprint) ? identity : createForkIdentity());
         }
-        return isPermitted(identity).thenApply(isPermitted -> {
+        return isPermitted(identity).thenCompose(isPermitted -> {
             if (!isPermitted) {
                 throw new IllegalStateException(describeRefusal(identity));
             }
-            return recordLocation(identity.toBuilder());
+            return checkIdUnshared(identity).thenApply(ignored -> recordLocation(identity.toBuilder()));
         });
+    }
+
+    /** Release 0.5.0 let a copy on which 0.4.0 had run keep its id. Such a copy is refused while its original has that id too. */
+    private CompletableFuture<Void> checkIdUnshared(StoreIdentity identity) {
+        if (identity.getIsProvisional() || !isUndeclaredUpgrade(identity)) {
+            return completedFuture(null);
+        }
+        return LegacyLocations.readNodeRecords(store)
+                .thenCompose(records -> LocationProbe.probeLocations(
+                        store, records.listUrisWithOtherFingerprint(identity.getLegacyFingerprint())))
+                .thenCompose(results ->
+                        CompletableFuture.allOf(LocationProbe.selectUris(results, LocationProbe.Target.COPY).stream()
+                                .map(otherUri -> ClusterIdentity.readExisting(store.newZoneChild(otherUri))
+                                        .thenAccept(other -> {
+                                            StoreIdentity original =
+                                                    other.footer().getIdentity();
+                                            checkState(
+                                                    original.getClusterId() != identity.getClusterId()
+                                                            || !original.getSuccessorUri()
+                                                                    .isEmpty(),
+                                                    "The store '%s' was copied from '%s', and both have the cluster id %s. %s",
+                                                    uri,
+                                                    otherUri,
+                                                    formatId(identity),
+                                                    REMEDY);
+                                        }))
+                                .toArray(CompletableFuture<?>[]::new)));
     }
 
     /** Returns whether this is the store that {@code identity} was recorded for. */

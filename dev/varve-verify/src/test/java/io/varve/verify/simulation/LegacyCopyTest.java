@@ -65,6 +65,19 @@ class LegacyCopyTest {
     }
 
     @Test
+    void copyThatHasKeptItsIdIsRefusedOnceTheOriginalIsUpgraded() {
+        String clusterId = createProduction();
+        copyAndUseStore("rehearsal");
+        readClusterId("rehearsal");
+        restoreClusterId("rehearsal");
+
+        assertThat(readClusterId("production")).isEqualTo(clusterId);
+
+        assertThatThrownBy(() -> readClusterId("rehearsal"))
+                .hasMessageContainingAll("both have the cluster id", "varve store fork");
+    }
+
+    @Test
     void streamsThatTheUpgradeRegisteredAreDiscardedOnlyByARollback() {
         RunningNode original = fixture.startNode("a", "production", ZONES);
         fixture.createDatabases("a:7400");
