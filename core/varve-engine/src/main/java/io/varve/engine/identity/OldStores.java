@@ -134,19 +134,19 @@ final class OldStores {
     }
 
     /** Returns the identity of the closed store. */
-    private CompletableFuture<StoreIdentity> closeStore(OldStore old) {
-        StoreIdentity checked = old.identity;
-        if (checked == null || !checked.getSuccessorUri().isEmpty()) {
-            return completedFuture(Objects.requireNonNullElse(checked, identity));
+    private CompletableFuture<StoreIdentity> closeStore(OldStore oldStore) {
+        StoreIdentity old = oldStore.identity;
+        if (old == null || !old.getSuccessorUri().isEmpty()) {
+            return completedFuture(Objects.requireNonNullElse(old, identity));
         }
-        StoreIdentity closed = checked.toBuilder().setSuccessorUri(uri).build();
-        return ClusterIdentity.updateFooter(old.client, footer -> {
+        StoreIdentity closed = old.toBuilder().setSuccessorUri(uri).build();
+        return ClusterIdentity.updateFooter(oldStore.client, footer -> {
                     checkState(
                             !footer.hasIdentity()
-                                    || footer.getIdentity().equals(checked)
+                                    || footer.getIdentity().equals(old)
                                     || footer.getIdentity().equals(closed),
                             "Another process has changed the identity of the store '%s'",
-                            old.uri);
+                            oldStore.uri);
                     return completedFuture(
                             footer.toBuilder().setIdentity(closed).build());
                 })

@@ -102,7 +102,7 @@ public final class StoreAdmission {
 
     /** Unlike {@link #matchesFingerprint}, requires one. */
     boolean hasRecordedFingerprint(StoreIdentity identity) {
-        return !fingerprint.isEmpty() && identity.getFingerprint().equals(fingerprint);
+        return !fingerprint.isEmpty() && fingerprint.equals(identity.getFingerprint());
     }
 
     private CompletableFuture<ClusterFooter> admitFooter(ClusterFooter footer) {
@@ -194,28 +194,29 @@ public final class StoreAdmission {
 
     private CompletableFuture<StoreIdentity> createLegacyIdentity() {
         return LegacyLocations.readInitialIdentity(store)
-                .thenCompose(initial -> isLegacyOriginal(initial.getLegacyFingerprint())
-                        .thenCompose(isOriginal -> {
-                            StoreIdentity.Builder identity = initial.toBuilder().addAdoptionIds(generateId());
-                            if (isOriginal) {
-                                return ZonalLog.readStreams(store)
-                                        .thenCompose(log -> log.registerUnknownStreams(/* allowsOtherCopy= */ true))
-                                        .thenApply(ignored -> recordLocation(identity));
-                            }
-                            LOGGER.warn(
-                                    "The store gets a new cluster id, because an earlier release wrote it, and it may be a copy. If it has a zonal log: {}",
-                                    REMEDY);
-                            return completedFuture(recordLocation(
-                                    identity.setClusterId(deriveProvisionalId(store.getFormat(), (int) generateId()))
-                                            .setIsProvisional(true)
-                                            .setNeedsSweep(true)));
-                        }));
+                .thenCompose(initial -> isLegacyOriginal(initial).thenCompose(isOriginal -> {
+                    StoreIdentity.Builder identity = initial.toBuilder().addAdoptionIds(generateId());
+                    if (isOriginal) {
+                        return ZonalLog.readStreams(store)
+                                .thenCompose(log -> log.registerUnknownStreams(/* allowsOtherCopy= */ true))
+                                .thenApply(ignored -> recordLocation(identity));
+                    }
+                    LOGGER.warn(
+                            "The store gets a new cluster id, because an earlier release wrote it, and it may be a copy. If it has a zonal log: {}",
+                            REMEDY);
+                    return completedFuture(recordLocation(
+                            identity.setClusterId(deriveProvisionalId(store.getFormat(), (int) generateId()))
+                                    .setIsProvisional(true)
+                                    .setNeedsSweep(true)));
+                }));
     }
 
-    private CompletableFuture<Boolean> isLegacyOriginal(String legacyFingerprint) {
+    private CompletableFuture<Boolean> isLegacyOriginal(StoreIdentity initial) {
         return LegacyLocations.readLocations(store)
-                .thenCompose(locations -> locations.contains(uri, legacyFingerprint)
-                        ? locations.mayBeCopy(store, uri, legacyFingerprint).thenApply(mayBeCopy -> !mayBeCopy)
+                .thenCompose(locations -> locations.contains(uri, initial.getLegacyFingerprint())
+                        ? locations
+                                .mayBeCopy(store, uri, initial.getLegacyFingerprint())
+                                .thenApply(mayBeCopy -> !mayBeCopy)
                         : completedFuture(uri.isEmpty() && locations.listUris().isEmpty()));
     }
 
