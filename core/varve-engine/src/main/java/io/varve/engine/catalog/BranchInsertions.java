@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import com.google.common.primitives.Ints;
 import io.varve.engine.format.Fork;
 import io.varve.engine.format.InsertionEntry;
 import io.varve.engine.index.Cursor;
@@ -8,36 +9,29 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.FailureException;
 import io.varve.protocol.v1.Insertion;
 import io.varve.protocol.v1.TableChange;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the conflict of a publication that no block reveals: a branch and its parent have each upserted or replaced rows with the same new key.
- * It unites the bounds of what the branch has replaced in one table, and compares the parent's insertions since the fork with them.
+ * It lists the bounds of what the branch has replaced in one table, and compares the parent's insertions since the fork with each.
  * Like any reader of the index, a call is repeated after a cache miss.
  */
 final class BranchInsertions {
-    private static final int MAX_PAGE_BYTES = 512 << 10;
-
-    /** Beyond this, only the ranges count. */
-    private static final int MAX_HASH_COUNT = 500_000;
+    private static final int MAX_PAGE_BYTES = 64 << 10;
 
     private static final int MAX_DECLARED_HASH_COUNT = 4096;
 
     private final byte[] branchKey;
     private final byte[] parentKey;
 
-    /** The bounds of the branch's new rows, and of those that it would have replaced, by column. Null without any. */
+    /** The bounds of the branch's new rows, by column. Null without any. */
     private @Nullable Map<String, Insertions.Selection> inserted;
 
-    private @Nullable Map<String, Insertions.Selection> replaced;
+    /** The bounds of the rows that the branch would have replaced. */
+    private final SelectionList replaced;
 
     /** The branch's entries above this version are in those bounds. */
     private long nextBranchVersion;
@@ -48,7 +42,9 @@ final class BranchInsertions {
     private long nextVersion;
     private long passVersion;
 
-    BranchInsertions(byte[] branchKey, byte[] parentKey, long branchVersion, long forkVersion) {
+    BranchInsertions(
+            byte[] branchKey, byte[] parentKey, long branchVersion, long forkVersion, SelectionList.Budget budget) {
+        replaced = new SelectionList(budget);
         this.branchKey = branchKey;
         this.parentKey = parentKey;
         nextBranchVersion = branchVersion;
@@ -62,17 +58,22 @@ final class BranchInsertions {
         nextBranchVersion = visitPage(
                 view, branchKey, nextBranchVersion, lineage.getDatabase().getFirstVersion(), (version, entry) -> {
                     if (lineage.containsVersion(version)) {
-                        inserted = uniteBounds(inserted, entry.getBoundsList());
-                        replaced = entry.getHasSelection() ? uniteBounds(replaced, entry.getSelectionList()) : replaced;
+                        Map<String, Insertions.Selection> added = Insertions.toSelections(entry.getBoundsList());
+                        inserted = SelectionList.uniteColumns(
+                                inserted == null ? added : inserted, added, MAX_DECLARED_HASH_COUNT);
+                        if (entry.getHasSelection()) {
+                            replaced.addSelection(Insertions.toSelections(entry.getSelectionList()));
+                        }
                     }
+                    // The next entry may miss the cache.
+                    nextBranchVersion = version - 1;
                 });
         return nextBranchVersion == lineage.getDatabase().getFirstVersion();
     }
 
     /** Compares the next page of the parent's insertions, and returns whether all up to its latest version are compared. */
     boolean checkParentPage(IndexView view, Lineage parent, Fork fork, Supplier<FailureException> conflict) {
-        Map<String, Insertions.Selection> selected = replaced;
-        if (selected == null) {
+        if (replaced.isEmpty()) {
             return true;
         }
         if (fork.getLacksInsertions()) {
@@ -83,7 +84,7 @@ final class BranchInsertions {
             nextVersion = passVersion;
         }
         nextVersion = visitPage(view, parentKey, nextVersion, checkedVersion, (version, entry) -> {
-            if (Insertions.overlaps(entry, selected)
+            if (replaced.anyMatch(selected -> Insertions.overlaps(entry, selected))
                     && parent.forTable(parentKey).containsVersion(version)) {
                 throw conflict.get();
             }
@@ -104,8 +105,7 @@ final class BranchInsertions {
                     .setColumn(column)
                     .setLower(selection.lower())
                     .setUpper(selection.upper())
-                    .addAllHashes(
-                            selection.hashes().size() <= MAX_DECLARED_HASH_COUNT ? selection.hashes() : Set.of()));
+                    .addAllHashes(Ints.asList(selection.sortedHashes())));
         }
     }
 
@@ -130,33 +130,5 @@ final class BranchInsertions {
             visitor.accept(version, Insertions.INSERTIONS.parseValue(cursor.getValue()));
         }
         return endVersion;
-    }
-
-    /** Keeps the columns that both have. It reuses the hash sets of {@code union}, so adding the same bounds again changes nothing. */
-    private static Map<String, Insertions.Selection> uniteBounds(
-            @Nullable Map<String, Insertions.Selection> union, List<InsertionEntry.Bounds> added) {
-        Map<String, Insertions.Selection> united = new TreeMap<>();
-        for (InsertionEntry.Bounds bounds : added) {
-            Insertions.Selection earlier = union == null
-                    ? new Insertions.Selection(
-                            bounds.getLower(), bounds.getUpper(), new TreeSet<>(bounds.getHashesList()))
-                    : union.get(bounds.getColumn());
-            if (earlier == null) {
-                continue;
-            }
-            Set<Integer> hashes = earlier.hashes();
-            if (bounds.getHashesCount() == 0 || hashes.size() > MAX_HASH_COUNT) {
-                hashes.clear();
-            } else if (!hashes.isEmpty()) {
-                hashes.addAll(bounds.getHashesList());
-            }
-            united.put(
-                    bounds.getColumn(),
-                    new Insertions.Selection(
-                            Collections.min(List.of(earlier.lower(), bounds.getLower()), Insertions.ORDER),
-                            Collections.max(List.of(earlier.upper(), bounds.getUpper()), Insertions.ORDER),
-                            hashes));
-        }
-        return united;
     }
 }

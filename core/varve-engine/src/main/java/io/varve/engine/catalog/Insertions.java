@@ -1,6 +1,7 @@
 package io.varve.engine.catalog;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.InsertionEntry;
@@ -13,12 +14,13 @@ import io.varve.protocol.v1.ColumnBounds;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NoInsertion;
 import io.varve.protocol.v1.TableChange;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Detects the conflict that no removed block reveals: two commits that each insert rows that the other would replace. */
 final class Insertions {
@@ -28,13 +30,38 @@ final class Insertions {
     /** Bounds the work of one check. Beyond it the commit conflicts, and its next attempt names a later version. */
     private static final int MAX_SCANNED_BYTES = 512 << 10;
 
-    record Selection(ByteString lower, ByteString upper, Set<Integer> hashes) {
+    /** The values of one column. {@code sortedHashes} is empty if any value in the range may occur. */
+    @SuppressWarnings("ArrayRecordComponent") // A publication holds millions of hashes.
+    record Selection(ByteString lower, ByteString upper, int[] sortedHashes) {
+        static Selection fromBounds(InsertionEntry.Bounds bounds) {
+            int[] hashes = Ints.toArray(bounds.getHashesList());
+            Arrays.sort(hashes);
+            return new Selection(bounds.getLower(), bounds.getUpper(), hashes);
+        }
+
         boolean overlaps(InsertionEntry.Bounds inserted) {
             return ORDER.compare(lower, inserted.getUpper()) <= 0
                     && ORDER.compare(upper, inserted.getLower()) >= 0
-                    && (hashes.isEmpty()
-                            || inserted.getHashesCount() == 0
-                            || !Collections.disjoint(hashes, inserted.getHashesList()));
+                    && (sortedHashes.length == 0 || inserted.getHashesCount() == 0 || containsAnyHash(inserted));
+        }
+
+        private boolean containsAnyHash(InsertionEntry.Bounds inserted) {
+            return IntStream.range(0, inserted.getHashesCount())
+                    .anyMatch(index -> Arrays.binarySearch(sortedHashes, inserted.getHashes(index)) >= 0);
+        }
+
+        /** The result has no hashes if either operand has none, or if there are more than {@code maxHashCount}. */
+        Selection unite(Selection other, int maxHashCount) {
+            int[] hashes = sortedHashes.length == 0 || other.sortedHashes.length == 0
+                    ? new int[0]
+                    : Arrays.stream(Ints.concat(sortedHashes, other.sortedHashes))
+                            .sorted()
+                            .distinct()
+                            .toArray();
+            return new Selection(
+                    Collections.min(List.of(lower, other.lower), ORDER),
+                    Collections.max(List.of(upper, other.upper), ORDER),
+                    hashes.length > maxHashCount ? new int[0] : hashes);
         }
     }
 
@@ -78,6 +105,13 @@ final class Insertions {
                 .build();
     }
 
+    /** Returns {@code bounds} by column. */
+    static Map<String, Selection> toSelections(List<InsertionEntry.Bounds> bounds) {
+        Map<String, Selection> selections = new TreeMap<>();
+        bounds.forEach(column -> selections.put(column.getColumn(), Selection.fromBounds(column)));
+        return selections;
+    }
+
     private static boolean mayConflict(IndexView view, DatabaseEntry database, byte[] tableKey, NoInsertion condition) {
         long sinceVersion = condition.getSinceVersion();
         // The entry of an expired version may be gone.
@@ -87,12 +121,8 @@ final class Insertions {
                 || sinceVersion > database.getVersion()) {
             return true;
         }
-        Map<String, Selection> selected = new HashMap<>();
-        condition
-                .getBoundsList()
-                .forEach(bounds -> selected.put(
-                        bounds.getColumn(),
-                        new Selection(bounds.getLower(), bounds.getUpper(), new HashSet<>(bounds.getHashesList()))));
+        Map<String, Selection> selected =
+                toSelections(Lists.transform(condition.getBoundsList(), Insertions::toRecord));
         Cursor cursor = view.scan(
                 Family.INSERTIONS,
                 VersionedEntries.encodeKey(tableKey, database.getVersion() + 1),

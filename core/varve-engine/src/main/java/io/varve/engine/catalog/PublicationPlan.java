@@ -56,6 +56,7 @@ final class PublicationPlan {
 
     private final Set<String> namedTables;
     private final Queue<String> unreadTables = new ArrayDeque<>();
+    private final SelectionList.Budget selectionBudget = new SelectionList.Budget();
     private @Nullable TablePublication current;
 
     PublicationPlan(IndexView view, String branchName, PublishBranch request) {
@@ -87,7 +88,8 @@ final class PublicationPlan {
         Lineage lineage = Lineage.load(view, branchName, branch.getVersion());
         for (int pageCount = 0; !unreadTables.isEmpty() && pageCount < PAGES_PER_TURN; pageCount++) {
             if (current == null) {
-                current = new TablePublication(view, branchName, unreadTables.element(), lineage, parent);
+                current = new TablePublication(
+                        view, branchName, unreadTables.element(), lineage, parent, selectionBudget);
             }
             TablePublication table = current;
             boolean isComplete = table.readPage(view, lineage);

@@ -16,6 +16,7 @@ import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OffsetChange;
 import io.varve.protocol.v1.PublishBranch;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -176,13 +177,46 @@ public final class Publisher {
         if (!parent.containsVersion(current.branch.getFork().getVersion())) {
             throw newForkConflict(parent, "it was restored to a version that lacks the fork version");
         }
+        if (!current.offsets.isEmpty()) {
+            current.record.getPublicationsList().forEach(earlier -> checkNotRestored(parent, earlier));
+        }
         Commit.Builder commit = Commit.newBuilder()
                 .setMessage(
                         publish.getMessage().isEmpty() ? "Publish branch " + publish.getBranch() : publish.getMessage())
-                .addAllOffsets(current.offsets);
+                .addAllOffsets(current.offsets.stream()
+                        .map(change -> rebaseOffset(view, current.record, parent, change))
+                        .toList());
         current.tables.forEach(
                 table -> commit.addChanges(table.buildChange(view, parent, detail -> newForkConflict(parent, detail))));
         return commit.build();
+    }
+
+    /** The branch's offsets also count the records of {@code earlier}, so their consumer would skip those that a restore has removed. */
+    private void checkNotRestored(Lineage parent, PublicationEntry earlier) {
+        long version = earlier.getReceipt().getVersion();
+        if (!parent.containsVersion(version)
+                || !earlier.getTablesList().stream()
+                        .allMatch(table -> parent.forTable(Tables.encodeTableKey(parentName, table))
+                                .containsVersion(version))) {
+            throw newForkConflict(
+                    parent,
+                    "a restore has undone its publication as version %d, whose records its offsets would skip"
+                            .formatted(version));
+        }
+    }
+
+    /** Makes {@code change} expect the parent's value, if an earlier publication of the same branch has set it. */
+    private OffsetChange rebaseOffset(IndexView view, BranchEntry record, Lineage parent, OffsetChange change) {
+        if (record.getPublicationsCount() == 0) {
+            return change;
+        }
+        long changedVersion = Offsets.findChangedVersion(view, parentName, change.getName(), parent);
+        return record.getPublicationsList().stream()
+                        .anyMatch(earlier -> earlier.getReceipt().getVersion() == changedVersion)
+                ? change.toBuilder()
+                        .setExpectedValue(Offsets.readValue(view, parentName, change.getName(), parent))
+                        .build()
+                : change;
     }
 
     private Lineage loadParent(IndexView view) {

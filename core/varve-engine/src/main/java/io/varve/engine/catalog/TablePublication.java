@@ -64,13 +64,19 @@ final class TablePublication {
     private long nextBlockId;
     private int markedRowCount;
 
-    TablePublication(IndexView view, String branchName, String table, Lineage lineage, Lineage parent) {
+    TablePublication(
+            IndexView view,
+            String branchName,
+            String table,
+            Lineage lineage,
+            Lineage parent,
+            SelectionList.Budget budget) {
         Inheritance inheritance = requireNonNull(lineage.getInheritance());
         this.table = table;
         branchKey = Tables.encodeTableKey(branchName, table);
         parentKey = inheritance.mapKey(branchKey);
         forkVersion = inheritance.databaseLineage().getVersion();
-        insertions = new BranchInsertions(branchKey, parentKey, lineage.getVersion(), forkVersion);
+        insertions = new BranchInsertions(branchKey, parentKey, lineage.getVersion(), forkVersion, budget);
         forked = Tables.findDefinition(view, parentKey, inheritance.getTableLineage(branchKey));
         latest = Tables.findDefinition(view, branchKey, lineage);
         forkedMetadata = forked == null
