@@ -275,7 +275,7 @@ final class VirtualCluster {
                 .build();
     }
 
-    private Request.Builder newMutation(String database) {
+    Request.Builder newMutation(String database) {
         RequestId id = RequestId.generate(environment.currentTimeMillis(), environment.getRandom());
         return Request.newBuilder().setDatabase(database).setRequestId(id.toString());
     }

@@ -11,7 +11,6 @@ import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -39,15 +38,17 @@ record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
     }
 
     /**
-     * Fails with {@code BYTE_QUOTA_EXCEEDED} unless the commit is within the quota, is a rewrite within its allowances, or publishes blocks that are stored already.
+     * Fails with {@code BYTE_QUOTA_EXCEEDED} unless the commit is within the quota, or is a rewrite or a publication within the allowances of rewrites.
      *
      * @param hasHistory whether the database can store blocks that are not in its latest version
      */
     void chargeBytes(UsageEntry.Builder usage, PreparedCommitOrBuilder sizes, BooleanSupplier hasHistory) {
         long addedBytes = sizes.getAddedBytes();
-        if (!policy.hasMaxBytes() || usage.getStoredBytes() + relatedBytes + addedBytes <= policy.getMaxBytes()) {
+        // The branch stores the blocks of a publication already.
+        long newBytes = sizes.hasPublication() ? 0 : addedBytes;
+        if (!policy.hasMaxBytes() || usage.getStoredBytes() + relatedBytes + newBytes <= policy.getMaxBytes()) {
             usage.clearRewriteGrowthBytes();
-        } else if (addedBytes > 0 && !sizes.hasPublication()) {
+        } else if (addedBytes > 0) {
             chargeGrowth(usage, sizes);
             checkReplacedBytes(usage, addedBytes, hasHistory);
         }
@@ -61,7 +62,7 @@ record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
         usage.setRewriteGrowthBytes(usage.getRewriteGrowthBytes() + growthBytes);
         boolean exceedsAllowance =
                 growthBytes > 0 && usage.getRewriteGrowthBytes() - REWRITE_ALLOWANCE_BYTES > policy.getMaxBytes();
-        if (exceedsAllowance || !isRewrite(addedBytes, sizes.getRemovedBytes())) {
+        if (exceedsAllowance || !(sizes.hasPublication() || isRewrite(addedBytes, sizes.getRemovedBytes()))) {
             throw newByteQuotaException(usage, addedBytes, "Deleted data counts until its versions expire");
         }
     }
@@ -91,12 +92,11 @@ record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
     }
 
     /** Takes a token from a bucket that holds one second of commits, or fails with {@code RATE_QUOTA_EXCEEDED}. */
-    void chargeCommit(UsageEntry.Builder usage, long shardTimeMillis) {
+    void chargeCommit(UsageEntry.Builder usage, long nowMicros) {
         // Compaction is exempt, because a writer at its quota would starve it.
         if (!policy.hasMaxCommitRate() || reducesBlockCount()) {
             return;
         }
-        long nowMicros = TimeUnit.MILLISECONDS.toMicros(shardTimeMillis);
         long quotaTimeMicros =
                 Math.max(usage.getQuotaTimeUs(), nowMicros) + MICROS_PER_SECOND / policy.getMaxCommitRate();
         if (quotaTimeMicros > nowMicros + MICROS_PER_SECOND) {

@@ -149,7 +149,7 @@ public final class Usage {
     /** Charges a commit of the branch {@code name} to the rate quota and the activity of its parent. */
     static void chargeParent(Decision decision, String name, Quotas quotas, long writtenBytes) {
         countBranchVersion(decision, name, usage -> {
-            quotas.chargeCommit(usage, decision.getLeaseTimeMillis());
+            quotas.chargeCommit(usage, decision.getLeaderUptimeMicros());
             usage.setWrittenBytes(usage.getWrittenBytes() + writtenBytes);
         });
     }
