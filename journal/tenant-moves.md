@@ -55,7 +55,7 @@ database. So an update always leaves a copy read-only, and only `--read-write` d
 An independent test then repeated the last update after `--read-write`. It made the live tenant read-only again, and deleted its new tags. So a writable database is updated only if a plain restore made it.
 
 Two limits remain. The source cannot know that its tenant lives elsewhere, so its refusal speaks only of its own cluster. And the last rule needs `run_start`, which the libraries send: a keyed HTTP request
-without it that is delayed through a whole move can still commit after a resolve in the other cluster. It never applies twice.
+without it that is delayed through a whole move can still commit after a resolve in the other cluster. It never applies twice. Since 0.6.0, [fences move too](bugs/bug-move-lost-fences.md).
 
 ## Checks
 

@@ -277,6 +277,34 @@ def test_upsert_that_is_cancelled_during_an_abort_sends_nothing_more(
     assert database.get_snapshot().read_table("users").to_arrow().num_rows == 1
 
 
+@pytest.mark.parametrize("operation", ["list_blocks", "read_rows"])
+def test_cancelled_delete_stops_the_reads_of_its_predicate(
+    cluster: LocalCluster, database: varve.Database, monkeypatch: pytest.MonkeyPatch, operation: str
+) -> None:
+    database.get_table("users").append({"id": [1, 2]})
+    send_request = Router.send_request
+
+    async def cancel_delete() -> None:
+        loop, client = asyncio.get_running_loop(), aio.connect(cluster.endpoints)
+
+        async def send_or_hang(router: Router, request: Request, *arguments: Any, **options: bool) -> Any:  # noqa: ANN401
+            # The listing of one block is the mutation's own read of the schema.
+            if request.WhichOneof("operation") == operation and request.list_blocks.limit != 1:
+                loop.call_soon_threadsafe(task.cancel)
+                await asyncio.sleep(60)
+            return await send_request(router, request, *arguments, **options)
+
+        monkeypatch.setattr(Router, "send_request", send_or_hang)
+        users = client.get_database(database.name).get_table("users")
+        task = asyncio.create_task(users.delete("id = 1", idempotency_key="job"))
+        with pytest.raises(asyncio.CancelledError):
+            await task
+        # It waits for every read that is still pending.
+        await asyncio.wait_for(client.close(), 30)
+
+    asyncio.run(cancel_delete())
+
+
 def test_close_waits_for_pending_delete(
     cluster: LocalCluster, database: varve.Database, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -85,14 +85,19 @@ class PageScan:
             is_packed = self._is_packed(page.blocks[0])
             return page.blocks[0].group, iter(batches) if is_packed else _add_null_columns(batches, self._schema)
 
-        async for joined in self._join_blocks(blocks):
-            pages.append(self._start_page(joined))
-            while (
-                len(pages) > _MAX_PENDING_REQUEST_COUNT or sum(page.byte_count for page in pages) > _MAX_PENDING_BYTES
-            ):
+        try:
+            async for joined in self._join_blocks(blocks):
+                pages.append(self._start_page(joined))
+                while (
+                    len(pages) > _MAX_PENDING_REQUEST_COUNT
+                    or sum(page.byte_count for page in pages) > _MAX_PENDING_BYTES
+                ):
+                    yield await finish_page()
+            while pages:
                 yield await finish_page()
-        while pages:
-            yield await finish_page()
+        finally:
+            for page in pages:
+                page.result.cancel()
 
     async def _join_blocks(self, blocks: AsyncIterator[BlockRead]) -> AsyncIterator[list[BlockRead]]:
         joined: list[BlockRead] = []

@@ -17,7 +17,7 @@ from varve._fingerprint import compute_fingerprint
 from varve._frames import Frame
 from varve._iterators import AsyncResultIterator, ResultIterator
 from varve._job import Job
-from varve._runner import BlockingRunner, complete_coroutine
+from varve._runner import StoppableRunner, complete_coroutine
 from varve._scan import TableReader
 from varve._session import Session
 from varve._table_job import add_staged_block
@@ -72,13 +72,12 @@ class Rewrite(Change):
         arguments = ["rewrite", self._names, self._key_indexes, self._order_index, predicate, fingerprint]
         super().__init__(job, commit, arguments)
         self.byte_count = 0 if self._rows is None else self._rows.nbytes
-        self._session = session
+        self._scan_runner = StoppableRunner(session)
         self._bindings = bindings
         self._predicate = predicate
         self._evaluation: tuple[TableState, Predicate] | None = None
         """All attempts on one schema share the predicate, and so the `now()` of `_matches`."""
         self._evaluation_lock = threading.Lock()
-        self._is_released = False
         self._is_first_plan = True
         self._handle: TransactionHandle | None = None
         self._reset_work(TableState(version=-1))
@@ -152,7 +151,7 @@ class Rewrite(Change):
         return [deleted_row_count, int.from_bytes(skipped_rows).bit_count()]
 
     async def _release_resources(self, is_applied: bool) -> None:
-        self._is_released = True
+        self._scan_runner.stop_reads()
         if self._predicate is not None:
             # The scan of a cancelled call may still use the predicate.
             start_thread(self._close_predicate)
@@ -197,9 +196,7 @@ class Rewrite(Change):
         return (await self._send_read(Request(plan_upsert=upsert))).upsert_plan
 
     async def _match_predicate(self, state: TableState) -> tuple[list[BlockRemoval], int]:
-        reader = TableReader(
-            BlockingRunner(self._session), self._job.database, state.version, self._table, state.metadata
-        )
+        reader = TableReader(self._scan_runner, self._job.database, state.version, self._table, state.metadata)
         renames = self._bindings.list_renames(state)
         names, removals, row_count = await run_in_thread(lambda: self._scan_matches(state, reader, renames))
         self._bindings.map_names(names, state)
@@ -210,8 +207,7 @@ class Rewrite(Change):
         # Workers that only append and upsert need not load DuckDB.
         from varve._predicate import Predicate
 
-        if self._is_released:
-            raise RuntimeError("The call has ended")
+        self._scan_runner.check_running()
         if self._evaluation is None or self._evaluation[0][1:] != state[1:]:
             predicate = Predicate(self._table, complete_coroutine(reader.get_schema()), str(self._predicate), renames)
             if self._evaluation is not None:
@@ -234,8 +230,7 @@ class Rewrite(Change):
             blocks = list(ResultIterator(AsyncResultIterator(reader.list_blocks())))
             unread = [block for block in blocks if (block.id, block.deletion_vector.version) not in self._matches]
             for block, batches in ResultIterator(AsyncResultIterator(reader.read_blocks(unread, predicate.columns))):
-                if self._is_released:
-                    raise RuntimeError("The call has ended")
+                self._scan_runner.check_running()
                 matches = pa.concat_arrays([pa.array([], pa.bool_()), *map(predicate.match_rows, batches)])
                 bitmap = b"" if matches.true_count in (0, len(matches)) else _pack_bits(matches)
                 self._matches[block.id, block.deletion_vector.version] = matches.true_count, bitmap

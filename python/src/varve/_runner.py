@@ -5,7 +5,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from concurrent import futures
 from concurrent.futures import Future
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from varve._call import CommitFuture
 from varve._job import Job
@@ -87,6 +87,34 @@ class BlockingRunner(Runner):
             interruption.add_note(str(call.exception() or call.result()))
             raise
         return call.result()
+
+
+class StoppableRunner(BlockingRunner):
+    """Runs the reads of a mutation's worker thread, which the cancellation of its task does not reach."""
+
+    def __init__(self, session: Session) -> None:
+        super().__init__(session)
+        self._stopped: Future[None] = Future()
+
+    def stop_reads(self) -> None:
+        self._stopped.set_result(None)
+
+    def check_running(self) -> None:
+        if self._stopped.done():
+            raise RuntimeError("The call has ended")
+
+    async def run_call(self, function: Callable[[], Awaitable[_T]]) -> _T:
+        self.check_running()
+        return await super().run_call(function)
+
+    async def wait_for_future(self, future: Future[_T]) -> _T:
+        try:
+            pending: list[Future[Any]] = [future, self._stopped]
+            futures.wait(pending, return_when=futures.FIRST_COMPLETED)
+            self.check_running()
+            return future.result()
+        finally:
+            future.cancel()
 
 
 class AsyncioRunner(Runner):

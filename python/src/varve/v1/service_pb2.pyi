@@ -294,7 +294,7 @@ class Resolve(_message.Message):
     def __init__(self, transaction_id: _Optional[str] = ..., exempt_owner: _Optional[str] = ...) -> None: ...
 
 class OutcomeReport(_message.Message):
-    __slots__ = ("state", "response", "log_position", "database_dropped", "explanation")
+    __slots__ = ("state", "response", "log_position", "database_dropped", "explanation", "executing_database")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[OutcomeReport.State]
@@ -312,12 +312,14 @@ class OutcomeReport(_message.Message):
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     DATABASE_DROPPED_FIELD_NUMBER: _ClassVar[int]
     EXPLANATION_FIELD_NUMBER: _ClassVar[int]
+    EXECUTING_DATABASE_FIELD_NUMBER: _ClassVar[int]
     state: OutcomeReport.State
     response: Response
     log_position: int
     database_dropped: bool
     explanation: str
-    def __init__(self, state: _Optional[_Union[OutcomeReport.State, str]] = ..., response: _Optional[_Union[Response, _Mapping]] = ..., log_position: _Optional[int] = ..., database_dropped: bool = ..., explanation: _Optional[str] = ...) -> None: ...
+    executing_database: str
+    def __init__(self, state: _Optional[_Union[OutcomeReport.State, str]] = ..., response: _Optional[_Union[Response, _Mapping]] = ..., log_position: _Optional[int] = ..., database_dropped: bool = ..., explanation: _Optional[str] = ..., executing_database: _Optional[str] = ...) -> None: ...
 
 class MutationTiming(_message.Message):
     __slots__ = ("node_us", "upload_us", "queue_us", "decide_us", "segment_wait_us", "store_write_us", "earlier_segments_us", "release_us")

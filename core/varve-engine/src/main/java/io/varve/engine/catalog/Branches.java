@@ -145,6 +145,12 @@ public final class Branches {
         return branch == null || branch.getDropped() ? null : branch;
     }
 
+    /** Returns the full names of the branches of {@code parentName}, which need not exist. */
+    public static List<String> listLiveNames(IndexView view, String parentName) {
+        DatabaseEntry parent = Databases.findEntry(view, parentName);
+        return parent == null ? List.of() : Lists.transform(listLiveItems(view, parentName, parent), Item::name);
+    }
+
     /** Returns whether {@code parentName} has or had a branch. */
     public static boolean hasEverBranched(IndexView view, String parentName) {
         return view.scan(

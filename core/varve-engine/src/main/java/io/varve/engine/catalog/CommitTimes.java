@@ -25,9 +25,18 @@ final class CommitTimes {
 
     /** Returns the time of a new version. {@code database} has that version and the time of its predecessor. */
     static long assignTime(WallTime now, DatabaseEntry.Builder database, Manifest.Builder manifest) {
-        long timeMillis = Math.max(database.getCommitTimeMs(), now.millis());
-        if (now.isConfirmed() && timeMillis - now.millis() > WallTime.TOLERANCE_MILLIS) {
+        long previousMillis = database.getCommitTimeMs();
+        long timeMillis = Math.max(previousMillis, now.millis());
+        if (previousMillis - now.millis() <= WallTime.TOLERANCE_MILLIS) {
+            database.setHasDisputedTime(now.isDisputed());
+        } else if (now.isDisputed()
+                && !database.getHasDisputedTime()
+                && previousMillis - now.highestMillis() <= WallTime.TOLERANCE_MILLIS) {
+            // The previous time is an independent witness, and shows that the lower reading is the wrong one.
+            timeMillis = Math.max(previousMillis, now.highestMillis());
+        } else if (now.isConfirmed()) {
             timeMillis = now.millis();
+            database.setHasDisputedTime(now.isDisputed());
             List<TimeReset> earlier = database.getTimeResetsList().stream()
                     .skip(Math.max(0, database.getTimeResetsCount() + 1 - MAX_RESET_COUNT))
                     .filter(reset -> reset.getCommitTimeMs() < now.millis())

@@ -58,7 +58,7 @@ public final class CopyState {
         if (stored.getAwaitsFinalVersion() && ReadOnly.isWrite(request)) {
             throw newIncompleteCopyException();
         }
-        // The source's fences are not copied, so each run from before the update counts as fenced.
+        // The source can fence a key after its last backup, so each run from before the update counts as fenced.
         if (stored.hasUpdateTimeUs()
                 && !request.getIdempotencyKey().isEmpty()
                 && request.hasRunStart()
@@ -76,6 +76,19 @@ public final class CopyState {
             throw newIncompleteCopyException();
         }
         return resolution;
+    }
+
+    /** Returns {@code lookup}, but "not found" for a cancelled job that the source may have committed since. */
+    public Response qualifyLookup(Response lookup) {
+        if (!stored.getAwaitsFinalVersion() || lookup.getOutcome().getState() != OutcomeReport.State.CANCELLED) {
+            return lookup;
+        }
+        return lookup.toBuilder()
+                .setOutcome(lookup.getOutcome().toBuilder()
+                        .setState(OutcomeReport.State.NOT_FOUND)
+                        .setExplanation(
+                                newIncompleteCopyException().getFailure().getMessage()))
+                .build();
     }
 
     /** Gives {@code database}, which an update completes, the policy of its source. A staging copy keeps its own. */

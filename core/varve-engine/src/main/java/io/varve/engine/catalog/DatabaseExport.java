@@ -221,7 +221,7 @@ public final class DatabaseExport {
         for (BackupPage.Entry.Builder entry : redacted.getEntriesBuilderList()) {
             ReceiptRecord receipt = ObjectFormat.parseMessage(name, entry.getValue(), KeyEntry.parser())
                     .getReceipt();
-            if (receipt.getVersion() < firstVersion) {
+            if (!KeyEntries.isExportedFence(entry.build()) && receipt.getVersion() < firstVersion) {
                 String key = Keys.decodeName(entry.getKeySuffix().toByteArray(), 0);
                 entry.setFamilyIndex(HASHED_KEY_FAMILY_INDEX)
                         .setKeySuffix(ByteString.copyFrom(

@@ -5,7 +5,6 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
-import io.varve.engine.format.KeyEntry;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
@@ -59,11 +58,7 @@ public enum DatabaseFamily {
         @Override
         @Nullable
         ByteString exportValue(IndexView view, byte[] key, ByteString value) {
-            KeyEntry entry = KeyEntries.resolveValue(view, Keys.decodeName(key, 0), value);
-            // A log position means nothing in another shard.
-            return entry.hasReceipt()
-                    ? entry.toBuilder().clearLogPosition().build().toByteString()
-                    : null;
+            return KeyEntries.exportValue(view, Keys.decodeName(key, 0), value);
         }
     },
     BLOCKS(Family.BLOCKS, Removal.PURGED) {

@@ -3,6 +3,7 @@ package io.varve.engine.catalog;
 import static io.varve.engine.catalog.RestorePages.checkPage;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.varve.engine.block.BlockRegistry;
@@ -288,8 +289,10 @@ public final class DatabaseImport {
         if (pending.hasDroppedEntry()) {
             prefetchKeyEntries(decision.getView(), request.getDatabase(), content);
         }
+        KeyEntries.importFences(decision, request.getDatabase(), content);
         DatabaseEntry database = stored;
-        for (BackupPage.Entry entry : content.getEntriesList()) {
+        for (BackupPage.Entry entry :
+                Iterables.filter(content.getEntriesList(), other -> !KeyEntries.isExportedFence(other))) {
             Family family = DatabaseExport.getFamily(entry).family;
             checkPage(page, (family == Family.DATABASES) == (database == null), "has a misplaced " + family + " entry");
             if (family == Family.DATABASES) {

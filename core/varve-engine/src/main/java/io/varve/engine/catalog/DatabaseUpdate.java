@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
@@ -127,8 +128,10 @@ public final class DatabaseUpdate {
         Iterator<BlockLocation> uploads = presences.contains(false)
                 ? BlockRegistry.registerBlocks(decision, request)
                 : Collections.emptyIterator();
+        KeyEntries.importFences(decision, name, content);
         long addedBytes = 0;
-        for (BackupPage.Entry entry : content.getEntriesList()) {
+        for (BackupPage.Entry entry :
+                Iterables.filter(content.getEntriesList(), other -> !KeyEntries.isExportedFence(other))) {
             Family family = DatabaseExport.getFamily(entry).family;
             RestorePages.checkPage(
                     page,

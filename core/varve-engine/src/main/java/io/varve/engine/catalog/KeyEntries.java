@@ -1,6 +1,8 @@
 package io.varve.engine.catalog;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.varve.engine.format.BackupPage;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.ReceiptRecord;
 import io.varve.engine.index.Family;
@@ -8,6 +10,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.StateFamily;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ public final class KeyEntries {
     /** A caller's key has no control character. */
     private static final String COMPLETION_KEY_PREFIX = "\n";
 
+    private static final ByteString EXPORTED_FENCE =
+            KeyEntry.newBuilder().setFencePosition(1).build().toByteString();
+
     private KeyEntries() {}
 
     /** Returns the entry of {@code key}. That of an unused key has neither a receipt nor a fence. */
@@ -49,6 +55,45 @@ public final class KeyEntries {
         ENTRIES.put(decision.getBatch(), indexKey, fence.build());
     }
 
+    /** Returns what a backup of {@code database} holds for the stored {@code value}, if anything. Positions mean nothing in another log. */
+    static @Nullable ByteString exportValue(IndexView view, String database, ByteString value) {
+        KeyEntry entry = resolveValue(view, database, value);
+        if (entry.hasReceipt()) {
+            return entry.toBuilder().clearLogPosition().build().toByteString();
+        }
+        // A backup has no key of a dropped database as text.
+        boolean isOwnFence = entry.getFencePosition() > 0
+                && entry.getFenceTimeUs() >= DatabaseLineage.getCreationTimeMicros(view, database);
+        return isOwnFence ? EXPORTED_FENCE : null;
+    }
+
+    static boolean isExportedFence(BackupPage.Entry entry) {
+        return DatabaseExport.getFamily(entry) == DatabaseFamily.IDEMPOTENCY_KEYS
+                && entry.getValue().equals(EXPORTED_FENCE);
+    }
+
+    /** Fences the keys that were fenced in the source of {@code page}, so that no run which it has denied can commit here (R89). */
+    static void importFences(Decision decision, String database, BackupPage page) {
+        List<String> keys = page.getEntriesList().stream()
+                .filter(KeyEntries::isExportedFence)
+                .map(entry -> Keys.decodeName(entry.getKeySuffix().toByteArray(), 0))
+                .toList();
+        decision.getView()
+                .prefetchKeys(Family.IDEMPOTENCY_KEYS, Lists.transform(keys, key -> encodeKey(database, key)));
+        for (String key : keys) {
+            if (!getEntry(decision.getView(), database, key).hasReceipt()) {
+                putFence(decision, database, key, newFence(decision));
+            }
+        }
+    }
+
+    /** Returns a fence that stops the runs which began before {@code decision}. */
+    public static KeyEntry.Builder newFence(Decision decision) {
+        return KeyEntry.newBuilder()
+                .setFencePosition(decision.getLogPosition())
+                .setFenceTimeUs(decision.getLeaderUptimeMicros());
+    }
+
     /** Stores {@code value} of a backup so that it takes effect with {@link #completeImport}. */
     static void importEntry(Decision decision, String database, long importId, byte[] indexKey, ByteString value) {
         KeyEntry imported = ENTRIES.parseValue(value);
@@ -63,7 +108,7 @@ public final class KeyEntries {
     }
 
     static void completeImport(Decision decision, String database, long importId) {
-        // Like any entry without a receipt, it is omitted from backups of the database.
+        // Like any entry without a receipt or a fence, it is omitted from backups of the database.
         ENTRIES.put(
                 decision.getBatch(),
                 encodeCompletionKey(database, importId),

@@ -1,5 +1,6 @@
 package io.varve.engine.ledger;
 
+import com.google.common.collect.Lists;
 import io.varve.engine.catalog.Branches;
 import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.catalog.DatabaseLineage;
@@ -15,6 +16,8 @@ import io.varve.protocol.BranchNames;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Request;
+import java.util.List;
+import java.util.Optional;
 
 /** The commits and fences of idempotency keys. Entries belong to the database name and are never removed. */
 final class IdempotencyKeys {
@@ -40,6 +43,18 @@ final class IdempotencyKeys {
                         && inherited.getLogPosition() < branch.getFork().getLogPosition()
                 ? inherited.toBuilder().setIsInherited(true).build()
                 : entry;
+    }
+
+    /** Returns the name of a branch of {@code database} that has committed {@code key}, if there is one. */
+    static Optional<String> findCommittingBranch(IndexView view, String database, String key) {
+        List<String> branches = key.isEmpty() ? List.of() : Branches.listLiveNames(view, database);
+        view.prefetch(Lists.transform(branches, branch -> () -> getEntry(view, branch, key)));
+        return branches.stream()
+                .filter(branch -> {
+                    KeyEntry entry = getEntry(view, branch, key);
+                    return entry.hasReceipt() && !isDropped(view, branch, entry);
+                })
+                .findFirst();
     }
 
     /** Returns whether the database that committed {@code entry} was dropped. */
@@ -87,10 +102,7 @@ final class IdempotencyKeys {
      * {@code exemptOwner}, which may be empty. Returns the position of the fence.
      */
     static long recordFence(Decision decision, String database, String key, String exemptOwner) {
-        KeyEntry.Builder fence = KeyEntry.newBuilder()
-                .setFencePosition(decision.getLogPosition())
-                .setFenceTimeUs(decision.getLeaderUptimeMicros())
-                .setExemptOwner(exemptOwner);
+        KeyEntry.Builder fence = KeyEntries.newFence(decision).setExemptOwner(exemptOwner);
         KeyEntries.putFence(decision, database, key, fence);
         return fence.getFencePosition();
     }

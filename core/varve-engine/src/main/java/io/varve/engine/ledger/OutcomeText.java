@@ -34,6 +34,11 @@ final class OutcomeText {
                 + "'. Look it up there, because request ids do not move between a database and its branches.");
     }
 
+    static String explainUnpublishedKey(String branch) {
+        return "The key was committed in database '" + branch
+                + "', whose publication can commit it here. Resolve it there, or drop that branch.";
+    }
+
     /** An outcome holds for the whole job, which another request may have committed: that of a transaction, or of a later run. */
     private static String explainCommit(OutcomeReportOrBuilder report, String requestId) {
         if (!report.getResponse().hasReceipt()) {
@@ -48,7 +53,8 @@ final class OutcomeText {
         if (report.getDatabaseDropped()) {
             text.append(" The database was dropped since.");
         } else if (report.getResponse().getUndone()) {
-            text.append(" A later version undid its changes.");
+            text.append(
+                    " A later version undid its changes to at least one table. Any other table that it changed may still have them.");
         }
         return text.toString();
     }

@@ -21,6 +21,7 @@ import io.varve.protocol.v1.OutcomeReport.State;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TransactionDescriptor;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up and settles the outcome of a request id, an idempotency key or a transaction. */
@@ -68,6 +69,13 @@ public final class Outcomes {
             // A publication or a fork may have given this database the request's effect.
             throw new FailureException(
                     FailureCode.LEDGER_EXPIRED, OutcomeText.explainRelatedSuccess(records.executingDatabase()));
+        }
+        // A request with a log position only settles the failure of its own run, which has addressed this database.
+        Optional<String> branch = request.hasLogPosition()
+                ? Optional.empty()
+                : IdempotencyKeys.findCommittingBranch(view, request.getDatabase(), records.key());
+        if (branch.isPresent()) {
+            throw new FailureException(FailureCode.LEDGER_EXPIRED, OutcomeText.explainUnpublishedKey(branch.get()));
         }
         if (records.lacksKeyOfId()) {
             throw new FailureException(FailureCode.LEDGER_EXPIRED, OutcomeText.MISSING_KEY);
@@ -152,7 +160,9 @@ public final class Outcomes {
         } else {
             report.setExplanation(OutcomeText.explainReport(report, request.getRequestId()));
         }
-        return Response.newBuilder().setOutcome(report).build();
+        return Response.newBuilder()
+                .setOutcome(report.setExecutingDatabase(records.executingDatabase()))
+                .build();
     }
 
     private ChangedTables getChangedTables(IndexView view, String database, Records records) {

@@ -73,6 +73,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final LogWriter writer;
     private final ShardClock clock;
     private final WallClock wallClock;
+    private final BootClock bootClock;
     private final DelayRecorder delays = new DelayRecorder();
     private final DurabilityRecorder durability;
     private final ReadLease readLease;
@@ -114,7 +115,11 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.packer = new Packer(
                 shardLog, writer, index, start.blocks(), options.index().fileBytes());
         this.clock = new ShardClock(log.store().getEnvironment(), saved.time(), writer::getOldestWriteNanos);
-        this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock());
+        this.bootClock = new BootClock(
+                log.store().getEnvironment(),
+                saved.bootTime(),
+                log.store().getStoreClock().getOffset() != null);
+        this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock(), bootClock);
         WallTime startTime = wallClock.readTime(OptionalLong.empty());
         this.durability = new DurabilityRecorder(start, saved, startTime.getMaxMillis());
         this.readLease = new ReadLease(log.store().getEnvironment(), ReadLease.LEADER_DURATION_NANOS);
@@ -391,6 +396,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             savedStoppedMillis = clock.getStoppedMillis();
             ShardCounter.STOPPED_TIME.set(batch, savedStoppedMillis);
         }
+        bootClock.addRecords(batch);
         durability.addRecords(batch, writer.getDurablePosition());
         index.applyBatch(batch);
         writer.appendDecision(batch.toRecords(), blocks);

@@ -152,11 +152,12 @@ final class Operations {
     /** The commits of a backup all appear with its last page. Until then they are not found, which is not final. */
     private static Response getOutcome(Query query, Request request) {
         query.requireWholeLog();
-        return CopyState.readState(query.getView(), request.getDatabase()).isImportingOutcomes()
+        CopyState copy = CopyState.readState(query.getView(), request.getDatabase());
+        return copy.isImportingOutcomes()
                 ? Response.newBuilder()
                         .setOutcome(OutcomeReport.newBuilder().setState(OutcomeReport.State.NOT_FOUND))
                         .build()
-                : OUTCOMES.getOutcome(query, request);
+                : copy.qualifyLookup(OUTCOMES.getOutcome(query, request));
     }
 
     /** Store errors can arise only while a decision loads pages, before it has records. Anything else is uncertain. */

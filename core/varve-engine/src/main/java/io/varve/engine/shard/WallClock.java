@@ -3,7 +3,10 @@ package io.varve.engine.shard;
 import com.google.common.primitives.Longs;
 import io.varve.engine.state.WallTime;
 import io.varve.engine.store.StoreClock;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TableChange;
 import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +22,7 @@ final class WallClock {
 
     private final Environment environment;
     private final StoreClock storeClock;
+    private final BootClock bootClock;
     /** The previous reading minus the monotonic clock. */
     private long previousOffsetMillis;
     /** The same for the last reading on which the node and the store agreed. */
@@ -26,12 +30,26 @@ final class WallClock {
 
     private boolean wasSkewed;
 
-    WallClock(Environment environment, StoreClock storeClock) {
+    WallClock(Environment environment, StoreClock storeClock, BootClock bootClock) {
+        this.bootClock = bootClock;
         this.environment = environment;
         this.storeClock = storeClock;
         StoreClock.Offset offset = storeClock.getOffset();
         this.previousOffsetMillis =
                 offset == null ? environment.currentTimeMillis() - getMonotonicMillis() : offset.minMillis();
+    }
+
+    /** Ignores the kinds of request that an automatic compaction sends, because its clock is the leader's own. */
+    static OptionalLong findClientReading(Request request) {
+        boolean mayBeCompaction = switch (request.getOperationCase()) {
+            case BEGIN_TRANSACTION, STAGE_BATCH, RENEW_TRANSACTION, ROLLBACK_TRANSACTION, ABORT_TRANSACTION, RESOLVE ->
+                true;
+            case COMMIT ->
+                request.getCommit().getChangesCount() > 0
+                        && request.getCommit().getChangesList().stream().allMatch(TableChange::getRowsUnchanged);
+            default -> false;
+        };
+        return mayBeCompaction ? OptionalLong.empty() : Requests.findClientTimeMillis(request);
     }
 
     WallTime readTime(OptionalLong clientMillis) {
@@ -78,7 +96,9 @@ final class WallClock {
         // The store's lower bound, so that a read as of the present includes the commit.
         long millis = isNodeCorrect ? nodeMillis : minStoreMillis;
         previousOffsetMillis = millis - monotonicMillis;
-        return new WallTime(millis, isConfirmed, nodeMillis, storeMillis, true);
+        boolean isDisputed = isSkewed && (isNodeCorrect || !isConfirmed);
+        return new WallTime(
+                millis, isConfirmed, nodeMillis, storeMillis, true, isDisputed, Math.max(nodeMillis, storeMillis));
     }
 
     /** This takes precedence over the client, which may share the node's host and so its clock. */
@@ -89,16 +109,37 @@ final class WallClock {
     }
 
     private WallTime compareWithMonotonicClock(long monotonicMillis, long nodeMillis, OptionalLong clientMillis) {
+        OptionalLong bootOffsetMillis = bootClock.getOffsetMillis();
+        if (bootOffsetMillis.isPresent()) {
+            long bootMillis = monotonicMillis + bootOffsetMillis.getAsLong();
+            if (!isNear(nodeMillis, bootMillis)
+                    && agreesWith(clientMillis, bootMillis, nodeMillis)
+                    && !agreesWith(clientMillis, nodeMillis, bootMillis)) {
+                // The node's clock has jumped since an earlier leader on this host.
+                previousOffsetMillis = bootOffsetMillis.getAsLong();
+            }
+        }
         long continuedMillis = monotonicMillis + previousOffsetMillis;
         boolean isNodeConfirmed = agreesWith(clientMillis, nodeMillis, continuedMillis);
+        if (isNodeConfirmed) {
+            bootClock.confirmOffset(nodeMillis - monotonicMillis);
+        }
+        long highestMillis = Math.max(nodeMillis, clientMillis.orElse(nodeMillis));
         if (isNodeConfirmed || isNear(nodeMillis, continuedMillis)) {
             previousOffsetMillis = nodeMillis - monotonicMillis;
-            return new WallTime(nodeMillis, isNodeConfirmed, nodeMillis, nodeMillis, false);
+            return new WallTime(
+                    nodeMillis, isNodeConfirmed, nodeMillis, nodeMillis, false, !isNodeConfirmed, highestMillis);
         }
         // Only a client can tell whether the jump was an error or a correction.
         boolean isJumpWrong = agreesWith(clientMillis, continuedMillis, nodeMillis);
         return new WallTime(
-                isJumpWrong ? continuedMillis : nodeMillis, isJumpWrong, nodeMillis, continuedMillis, false);
+                isJumpWrong ? continuedMillis : nodeMillis,
+                isJumpWrong,
+                nodeMillis,
+                continuedMillis,
+                false,
+                !isJumpWrong,
+                Math.max(highestMillis, continuedMillis));
     }
 
     private static boolean agreesWith(OptionalLong clientMillis, long millis, long otherMillis) {

@@ -38,7 +38,11 @@ public enum ShardCounter {
     /** A log position that was reached by {@link #AGE_REFERENCE_TIME}. It dates the versions that have no shard time (R15). */
     AGE_REFERENCE_POSITION(61),
     /** The shard clock including its stops and the downtime, in microseconds. */
-    AGE_REFERENCE_TIME(62);
+    AGE_REFERENCE_TIME(62),
+    /** The boot of a leader's host, if the store has no clock. It is a random id, and can decrease. */
+    BOOT_ID(64),
+    /** The confirmed time of day of that boot. It can decrease. */
+    BOOT_TIME(65);
 
     private static final StateFamily<Counter> COUNTERS = new StateFamily<>(Family.SHARD, Counter.parser());
 

@@ -10,8 +10,17 @@ import java.time.Duration;
  * @param nodeMillis the clock of this process
  * @param referenceMillis the store's clock or, if it has none, an earlier time advanced by the monotonic clock
  * @param hasStoreClock whether {@code referenceMillis} is independent of this host
+ * @param isDisputed whether {@code millis} is unconfirmed, or is confirmed against the store by a client that may share the node's clock
+ * @param highestMillis the highest reading, including the client's if the store has no clock
  */
-public record WallTime(long millis, boolean isConfirmed, long nodeMillis, long referenceMillis, boolean hasStoreClock) {
+public record WallTime(
+        long millis,
+        boolean isConfirmed,
+        long nodeMillis,
+        long referenceMillis,
+        boolean hasStoreClock,
+        boolean isDisputed,
+        long highestMillis) {
     /** Clocks that differ by at most this much agree. */
     public static final long TOLERANCE_MILLIS = 1000;
 

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WrongClockTest {
     private static final Duration AGE = Duration.ofDays(30);
@@ -94,6 +95,81 @@ class WrongClockTest {
             setError(clock, Duration.ZERO);
             commitAndVerifyTime();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void compactionByTheNodeConfirmsNoClock(int errorHours) {
+        setError(Clock.NODE, Duration.ofHours(errorHours));
+        startLeader(true);
+        createDatabase();
+        commitAndVerifyTime();
+        environment.runFor(Duration.ofHours(2));
+
+        Request.Builder compaction = newCommit().setClientTimeMs(readClock(Clock.NODE));
+        compaction
+                .getCommitBuilder()
+                .getChangesBuilder(0)
+                .setRowsUnchanged(true)
+                .addRemovedBlockIds(1);
+
+        assertThat(leader.execute(compaction).getReceipt().getCommitTimeMs())
+                .isBetween(environment.currentTimeMillis() - 2000, environment.currentTimeMillis());
+    }
+
+    @Test
+    void lateClockThatNodeAndClientShareHidesNoEarlierVersion() {
+        startLeader(true);
+        createDatabase();
+        commitAndVerifyTime();
+        long earlierMillis = environment.currentTimeMillis();
+
+        setError(Clock.NODE, Duration.ofHours(-1));
+        setError(Clock.CLIENT, Duration.ofHours(-1));
+        startLeader(true);
+        commitAndVerifyTime();
+        commitAndVerifyTime();
+
+        assertThat(findVersionAsOf(earlierMillis)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void uptimeOutvotesWrongClockOfRestartedLeaderIfStoreHasNoClock(int errorHours) {
+        nodeEnvironment.setHostUptime(1, Duration.ZERO);
+        startLeader(false);
+        createDatabase();
+        commitAndVerifyTime();
+        environment.await(leader.shard.stepDown());
+        environment.runFor(Duration.ofHours(2));
+
+        setError(Clock.NODE, Duration.ofHours(errorHours));
+        startLeader(false);
+        commitAndVerifyTime();
+        commitAndVerifyTime();
+    }
+
+    @Test
+    void previousCommitOutvotesLateLeaderIfStoreHasNoClock() {
+        startLeader(false);
+        createDatabase();
+        commitAndVerifyTime();
+
+        setError(Clock.NODE, Duration.ofHours(-1));
+        startLeader(false);
+        commitAndVerifyTime();
+        commitAndVerifyTime();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the leader and the client have a clock, so neither outvotes the other",
+            withExceptions = AssertionError.class)
+    void recordsTrueTimeIfFirstLeaderIsAheadAndStoreHasNoClock() {
+        setError(Clock.NODE, Duration.ofHours(1));
+        startLeader(false);
+        createDatabase();
+        commitAndVerifyTime();
     }
 
     @Test

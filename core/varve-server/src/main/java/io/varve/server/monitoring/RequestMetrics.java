@@ -7,6 +7,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
@@ -95,7 +96,7 @@ final class RequestMetrics implements GuardedHandler.ResponseListener {
             outcomeLog.recordOutcome(outcome, request, response);
         } else if (request.hasCommit() || request.hasCommitRows()) {
             commitDuration.observe(Unit.nanosToSeconds(durationNanos));
-            busiestDatabases.recordCommit(request.getDatabase());
+            busiestDatabases.recordCommit(BranchNames.getDatabase(request.getDatabase()));
         }
     }
 

@@ -51,6 +51,7 @@ function describeDelta(delta) {
   const changes = ["created", "truncated", "dropped", "metadata_changed"].filter((flag) => delta[flag]);
   if (delta.added_block_count > 0) changes.push(`+${delta.added_block_count}`);
   if (delta.removed_block_ids.length > 0) changes.push(`−${delta.removed_block_ids.length}`);
+  if (delta.marked_row_count > 0) changes.push(`${delta.marked_row_count} ${delta.marked_row_count === 1 ? "row" : "rows"} replaced or deleted`);
   return `${delta.table}: ${changes.join(", ").replace("_", " ")}`;
 }
 

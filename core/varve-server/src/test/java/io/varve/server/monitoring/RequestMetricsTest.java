@@ -11,6 +11,7 @@ import ch.qos.logback.core.read.ListAppender;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.Commit;
@@ -126,6 +127,21 @@ class RequestMetricsTest {
         assertThat(first.p50Ms()).isCloseTo(50, withinPercentage(2));
         assertThat(first.p99Ms()).isCloseTo(99, withinPercentage(2));
         assertThat(samples.get(1)).isEqualTo(new ChartSample(3000, 0, 0, 0, 0, null, null));
+    }
+
+    @Test
+    void commitToBranchCountsForItsParent() {
+        metrics.onResponse(
+                COMMIT.toBuilder()
+                        .setDatabase(BranchNames.joinName("acme", "fix"))
+                        .build(),
+                RECEIPT,
+                0);
+        busiest.finishInterval(1);
+
+        assertThat(busiest.listBusiest(name -> true, 10))
+                .extracting(BusiestDatabases.DatabaseRate::name)
+                .containsExactly("acme");
     }
 
     @Test

@@ -12,14 +12,17 @@ import io.varve.client.Transaction;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.protocol.BlockHeader;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.security.Token;
 import io.varve.server.NodeServer;
 import io.varve.server.security.Grant;
 import io.varve.server.security.GrantsFile;
 import io.varve.server.security.Permission;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -303,6 +306,7 @@ class StatusPageTest {
         browser.waitForText("#outcome", "Committed Version 28,");
 
         checkTransactionOutcome(browser, database);
+        checkMarkedRows(browser, database);
         browser.findElement("#outcome-database").sendKeys("-misspelled");
         assertThat(browser.findElement("#outcome").getText()).isEmpty();
         browser.findElement("option[value=idempotency_key]").click();
@@ -312,6 +316,21 @@ class StatusPageTest {
         browser.waitForText("#outcome", "Committed Version 7,");
         browser.submitText("#outcome-identity", committedId.toString().substring(0, 35));
         assertThat(browser.waitForText("#outcome", "Not a request id")).doesNotContain("Not found");
+    }
+
+    private static void checkMarkedRows(Browser browser, Database database) throws Exception {
+        byte[] header = ByteBuffer.allocate(BlockHeader.BYTES)
+                .putInt(BlockHeader.MARKER)
+                .putInt(4)
+                .array();
+        long blockId =
+                database.newCommit().addBlock("users", CONTENT, header).commit().firstBlockId();
+        database.newCommit()
+                .addBlock("users", CONTENT, header)
+                .markRows("users", blockId, BitSet.valueOf(new long[] {0b11}))
+                .commit();
+        browser.submitText("#database", NAME);
+        browser.waitForText("#history", "users: +1, 2 rows replaced or deleted");
     }
 
     private static void checkTransactionOutcome(Browser browser, Database database) throws Exception {

@@ -63,6 +63,20 @@ final class BranchOutcomeTest extends ScenarioTestBase {
     }
 
     @Test
+    void keyThatCanStillBePublishedIsNotCancelled() {
+        createBranch();
+        runJob(branch, "job");
+        RequestIdentity job = RequestIdentity.ofIdempotencyKey("job");
+
+        assertThatThrownBy(() -> await(parent.resolveAsync(job)))
+                .isInstanceOf(UncertainOutcomeException.class)
+                .hasMessageContaining("branch 'staging'");
+        dropBranch();
+        createBranch();
+        assertThat(await(parent.resolveAsync(job)).state()).isEqualTo(Outcome.State.CANCELLED);
+    }
+
+    @Test
     void idOfDatabaseWithLongerNameIsUnrelated() {
         createBranch();
         await(operator.createDatabaseAsync(DATABASE + " 2"));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.client.Database;
+import io.varve.client.Outcome;
 import io.varve.client.RejectedException;
 import io.varve.client.RequestIdentity;
 import io.varve.client.Snapshot;
@@ -13,14 +14,17 @@ import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.CopyUpdater;
 import io.varve.engine.backup.DatabaseRestore;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PolicySettings;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RestorePage;
 import io.varve.protocol.v1.RestorePlan;
 import io.varve.protocol.v1.SetPolicy;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.memory.MemoryObjectStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +81,43 @@ final class CopyScenarioTest extends ScenarioTestBase {
 
         assertThatThrownBy(() -> await(database.resolveAsync(RequestIdentity.ofIdempotencyKey("job"))))
                 .hasMessageContaining("final version");
+    }
+
+    @Test
+    void keyThatTheSourceCancelledStaysFencedInTheCopy() {
+        // The second backup updates an existing copy.
+        for (String key : List.of("imported", "updated")) {
+            await(database.resolveAsync(RequestIdentity.ofIdempotencyKey(key)));
+            updateCopy(createBackup(), STAGING);
+        }
+
+        for (String key : List.of("imported", "updated")) {
+            Request.Builder delayed = Request.newBuilder().setDatabase(STAGING).setIdempotencyKey(key);
+            delayed.getCommitBuilder().addChangesBuilder().setTable(TABLE);
+            Response response = await(cluster.getNetwork()
+                    .connect(worker)
+                    .send(
+                            findLeader().getAddress(),
+                            delayed.build(),
+                            Duration.ofMinutes(1).toNanos()));
+            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.SUPERSEDED);
+            assertThat(await(newCommit(client.getDatabase(STAGING), key)
+                                    .idempotencyKey(key)
+                                    .commitAsync())
+                            .replayed())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void copyWithoutFinalVersionReportsNoKeyAsCancelled() {
+        RequestIdentity job = RequestIdentity.ofIdempotencyKey("job");
+        await(database.resolveAsync(job));
+        ObjectStore backup = createBackup();
+        await(client.dropDatabaseAsync(DATABASE));
+        updateCopy(backup, DATABASE);
+
+        assertThat(await(database.getOutcomeAsync(job)).state()).isEqualTo(Outcome.State.NOT_FOUND);
     }
 
     private ObjectStore createBackup() {
