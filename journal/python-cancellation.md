@@ -16,6 +16,10 @@ Only the application knows whether it received a result.
 An idempotency key, a request id or an advancing offset makes a repetition exact. An expected version does not: the repetition of a commit that
 applied would get a plain conflict. Nor does an offset reset, which can lead back to its expected value. The `timeout` argument runs on the client's own thread, where the outcome is known.
 
+**A second attempt, for 0.6.0.** A cancelled mutation raised its `UncertainOutcomeError` instead of `CancelledError`. On a real node with slow log writes, that fixed three of four forms of timeout.
+A timeout around `wait_for` still raised a bare `TimeoutError` for rows that committed, because asyncio discards the inner exception. And 35 of 192 nestings no longer ended as they do around `asyncio.sleep`.
+So it would break the manual's `except TimeoutError`, and still not make that error mean "no effect". It was not kept. `test_timeout_around_keyed_mutation_reports_its_outcome` is expected to fail.
+
 **A wrong guess.** The first test expected `TimeoutError` at every nesting. AnyIO lets a `CancelledError` escape from some forms of `gather`, also without Varve.
 The test now requires the exception that `asyncio.sleep` gives in the same nesting.
 

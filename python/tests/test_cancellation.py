@@ -322,6 +322,18 @@ def test_close_waits_for_pending_delete(
     closures[0].result(60)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="asyncio decides the exception of its own timeout")
+def test_timeout_around_keyed_mutation_reports_its_outcome(node: ScriptedNode) -> None:
+    node.scripts["commit"] = "SILENCE"
+
+    async def commit_until_timeout() -> None:
+        async with aio.connect(node.address) as client, asyncio.timeout(0.2):
+            await client.get_database("acme").new_commit(idempotency_key="job").commit()
+
+    with pytest.raises(varve.UncertainOutcomeError):
+        asyncio.run(commit_until_timeout())
+
+
 def test_timeout_argument_raises_uncertain_outcome(node: ScriptedNode) -> None:
     node.scripts.update(commit="SILENCE", create_database="SILENCE", get_snapshot="SILENCE")
     request_id = varve.generate_request_id()
