@@ -147,6 +147,25 @@ final class RetentionScenarioTest extends ScenarioTestBase {
         assertThat(await(database.expireVersionsAsync(rule))).isEqualTo(1);
     }
 
+    /** No earlier commit shows that the clock is slow, so the versions get its times. */
+    @Test
+    void versionsOfDatabaseCreatedUnderSlowClockDoNotExpireByAge() {
+        SimulatedProcess leader = findLeader();
+        setNodeClockOffsets(Duration.ofDays(-31));
+        leader.kill();
+        runSeconds(7);
+        VarveClient client = newClient("creator").build();
+        await(client.createDatabaseAsync("new"));
+        Database created = client.getDatabase("new");
+        await(newCommit(created, "a").commitAsync());
+        setNodeClockOffsets(Duration.ZERO);
+        ExpiryRule rule = ExpiryRule.olderThan(Duration.ofSeconds(3));
+
+        assertThat(await(created.expireVersionsAsync(rule))).isZero();
+        runSeconds(4);
+        assertThat(await(created.expireVersionsAsync(rule))).isEqualTo(1);
+    }
+
     @Test
     void clockThatIsAheadAddsNoDowntime() {
         cluster.getNodes().forEach(node -> node.getEnvironment().setHostUptime(1, Duration.ZERO));
