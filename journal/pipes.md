@@ -17,4 +17,9 @@ It also showed that a command that inherits stdin brings the pipe back, so its s
 `--from-command` runs bash with `errexit` and `pipefail`. With `sh -c`, a failed `dump` in `dump | filter` would exit with 0, which is the original bug.
 Debian 12's `sh` has no `pipefail`. `commit` streams the output. `import` reads its input more than once, so it stores the output in a temporary file.
 
+**A plain append from a failed producer stays open.** `{ echo 1; exit 0; }` and `{ echo 1; exit 3; }` gave the reader the same bytes, and under both bash and dash the shell had
+reaped the producer 0.3 s later. No process, zombie or file then holds the exit code, so `/proc`, `pidfd` and `ptrace` have nothing to read.
+Two runs that the command cannot tell apart must end alike. So the only fix is to refuse every pipe, which would end a documented use to prevent an append that loses nothing.
+`appendFromFailedPipeCommitsNothing` is expected to fail.
+
 **Lines.** About 170 added, and none deleted. The tests are in `InterruptedCommandTest`.

@@ -82,7 +82,7 @@ COLUMNS = {
     "bits": create_plain_column("BIT", ["0", "01", "1", "101"], {"bit_count(X)": ["1"], "bit_length(X)": ["2"]}),
     "token": create_plain_column("UUID", [f"{digit * 8}-0000-0000-0000-000000000000" for digit in "01378aef"]),
     "day": create_time_column("DATE", "0044-03-15 (BC)", ""),
-    "seconds": create_time_column("TIMESTAMP_S", "0044-03-15", " 05:00:01"),
+    "seconds": create_time_column("TIMESTAMP_S", "1700-01-01", " 05:00:01"),
     "stamp": create_time_column("TIMESTAMP", "0044-03-15 (BC) 12:00:00", " 23:59:59.999999"),
     "nanos": create_time_column("TIMESTAMP_NS", "1700-01-01", " 05:00:00.000001"),
     "instant": create_time_column("TIMESTAMP WITH TIME ZONE", "0044-03-15 (BC) 12:00:00+00", " 01:00:00+02"),

@@ -1,6 +1,7 @@
 """An append stores each value exactly, or names its column and commits nothing."""
 
 import asyncio
+import contextlib
 import datetime as dt
 import math
 import uuid
@@ -325,6 +326,21 @@ def test_refuses_leading_zeros_of_nested_bignum(cluster: LocalCluster, database:
         with pytest.raises(varve.InvalidRequestError, match="column 'x'"):
             database.get_table("events").append({"x": [None, value]})
     database.get_table("events").append({"x": [["0", None, "-70"], None, []]})
+
+
+@pytest.mark.parametrize("text", ["x::VARCHAR", "concat(x)", "format('{}', x)", "trim([x]::VARCHAR, '[]')"])
+def test_stored_power_of_two_never_becomes_other_text(database: varve.Database, text: str) -> None:
+    table = database.get_table("events")
+    table.append({"id": [1], "x": [-(2.0**81)]})
+
+    with contextlib.suppress(ValueError):
+        assert database.sql(f"SELECT ({text})::DOUBLE = x FROM events").to_arrow()[0].to_pylist() == [True]
+    with contextlib.suppress(ValueError):
+        table.delete(f"({text})::DOUBLE <> x")
+    assert database.sql("SELECT id::VARCHAR AS id, x FROM events").to_arrow().to_pydict() == {
+        "id": ["1"],
+        "x": [-(2**81)],
+    }
 
 
 @pytest.mark.xfail(

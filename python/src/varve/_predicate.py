@@ -10,6 +10,7 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
+from varve._double_text import check_printable_doubles, may_misprint_doubles
 from varve._duckdb import IS_DUCKDB_1, DuckDb, isolate_try_operators, parse_query, quote_name
 from varve._optimizers import enable_optimizers, select_predicate_optimizers
 from varve._plan import plan_query
@@ -43,7 +44,10 @@ class Predicate:
 
     def match_rows(self, batch: pa.RecordBatch) -> pa.Array:
         """Returns a boolean for each row of `batch`, which has at least the predicate's `columns`."""
-        rows = self._decode_rows(batch.select(self.columns)).select(self._aliases).set_alias(self._table)
+        batch = batch.select(self.columns)
+        if self._prints_doubles:
+            check_printable_doubles(batch)
+        rows = self._decode_rows(batch).select(self._aliases).set_alias(self._table)
         return rows.select(self._match_expression).to_arrow_table().column(0).combine_chunks()
 
     def close(self) -> None:
@@ -79,6 +83,7 @@ class Predicate:
         # Refuses aggregates and unknown columns, even if no block is read.
         connection.execute(f"DESCRIBE {query}")
         self.plan = plan_query(connection, query, (), [self._table], optimizers=())
+        self._prints_doubles = may_misprint_doubles(self.plan.text)
         _check_bit_order(self.plan.text)
         enable_optimizers(connection, select_predicate_optimizers(nodes))
 

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset
 
+from varve._double_text import check_printable_doubles, may_misprint_doubles
 from varve._duckdb import DuckDb, isolate_try_operators, parse_query, quote_name
 from varve._iterators import ResultIterator
 from varve._optimizers import QUERY_OPTIMIZERS, QUERY_PLAN_OPTIMIZERS, enable_optimizers
@@ -41,6 +42,7 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
     def __init__(self, reader: TableReader, errors: list[Exception]) -> None:
         self._reader = reader
         self._errors = errors
+        self.prints_doubles = False
         fields = complete_coroutine(reader.get_schema())
         self._schema = pa.schema([_PLACEHOLDER, *(field.with_type(_get_scan_type(field.type)) for field in fields)])
 
@@ -58,6 +60,8 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
         names = [name for name in schema.names if name != _PLACEHOLDER.name]
         try:
             for batch in ResultIterator(self._reader.scan_columns(names, is_compact=True)):
+                if self.prints_doubles:
+                    check_printable_doubles(batch)
                 batch = cast_columns(batch, _get_plain_scan_type)
                 # Only a batch that was not packed needs this.
                 for index, source_type in enumerate(batch.schema.types):
@@ -124,12 +128,15 @@ class Query:
             check_parameter(connection, value)
         nodes = parse_query(connection, self._text)
         readers = {name: self._tables[name] for name in _select_tables(nodes, list(self._tables))}
-        for name, reader in readers.items():
-            _create_view(connection, name, _TableDataset(reader, errors))
+        datasets = {name: _TableDataset(reader, errors) for name, reader in readers.items()}
+        for name, dataset in datasets.items():
+            _create_view(connection, name, dataset)
         if readers:
             plan = plan_query(connection, self._text, self._parameters, readers, QUERY_PLAN_OPTIMIZERS)
             enable_optimizers(connection, QUERY_OPTIMIZERS)
-            for reader in readers.values():
+            prints_doubles = may_misprint_doubles(plan.text)
+            for name, reader in readers.items():
+                datasets[name].prints_doubles = prints_doubles
                 complete_coroutine(reader.apply_plan(*plan))
         try:
             text = isolate_try_operators(self._text, nodes)

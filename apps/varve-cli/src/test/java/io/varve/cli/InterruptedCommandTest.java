@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands in their own processes, which get a signal or wait at a prompt while the database changes. */
 @Tag("slow")
@@ -174,6 +175,19 @@ class InterruptedCommandTest extends TableCommandTestBase {
                 .assertExitCode(0);
 
         assertThat(queryRows("FROM events")).isEqualTo("[[1],[2]]");
+    }
+
+    @Test
+    @ExpectedToFail("Only the shell sees the exit code of a pipe's producer (journal/pipes.md)")
+    void appendFromFailedPipeCommitsNothing() throws Exception {
+        startProcess(
+                        "sh",
+                        "-c",
+                        "{ echo id; echo 1; exit 3; } | "
+                                + formatCommand("import " + database + " events - --format=csv"))
+                .waitFor();
+
+        assertThat(getLatestVersion()).isZero();
     }
 
     @Test
