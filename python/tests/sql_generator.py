@@ -117,6 +117,7 @@ QUERY_TEMPLATES = [
     "SELECT id, k FROM t LEFT JOIN (SELECT id + 1 AS k, {C} AS v FROM t WHERE {Q}) ON k = id AND {C} = v WHERE {P}",
     "SELECT id, k FROM t FULL JOIN (SELECT id + 1 AS k FROM t WHERE {Q}) ON k = id WHERE ({P}) OR id IS NULL",
     "SELECT id, k FROM t, (SELECT id AS k FROM t WHERE {Q}) WHERE (k = id AND ({P})) OR (k = id AND k % 5 = 0)",
+    "SELECT id, k FROM t JOIN (SELECT id AS k, {C} AS v FROM t WHERE {Q}) ON {C} = v OR ({C} IS NULL AND v IS NULL)",
     "SELECT id FROM t WHERE {C} IN (SELECT {C} FROM t WHERE {P})",
     "SELECT id FROM t a WHERE ({P}) AND NOT EXISTS (FROM t WHERE id = a.id + 1 AND ({Q}))",
     "SELECT id, (SELECT count(*) FROM t WHERE id < a.id AND ({Q})) FROM t a WHERE {P}",

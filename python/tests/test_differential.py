@@ -148,3 +148,12 @@ def test_try_keeps_column_names_and_groups(engines: Engines) -> None:
         "TRY((id // $1))": [0, 1],
         "n": [5, 12],
     }
+
+
+@pytest.mark.parametrize(("operand", "has_rewriter"), [("a.day", True), ("date_trunc('hour', a.day)", False)])
+def test_rewriter_runs_only_for_join_by_disjunction(engines: Engines, operand: str, has_rewriter: bool) -> None:
+    query = (
+        "SELECT DISTINCT 'expression_rewriter' NOT IN current_setting('disabled_optimizers') FROM t a, t b "
+        f"WHERE (a.id = b.id AND {operand} = '2027-01-08') OR (a.id = b.id AND b.label = 'a')"
+    )
+    assert engines.database.sql(query).to_arrow()[0].to_pylist() == [has_rewriter]

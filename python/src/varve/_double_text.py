@@ -1,33 +1,25 @@
 """Keeps DuckDB 1 from printing a stored double with wrong digits (journal/bugs/bug-double-cast-to-wrong-text.md)."""
 
-import json
-from typing import Any
-
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from varve._duckdb import IS_DUCKDB_1
+from varve._plan_nodes import contains_type, list_operands, list_plan_nodes
 from varve._types import iterate_leaves
 
 _MISPRINTED_DOUBLES = pa.array([sign * 2.0**exponent for exponent in (81, 91, 807) for sign in (1, -1)])
-_DOUBLE_TYPE = '"id":"DOUBLE"'
 
 
 def may_misprint_doubles(plan: str) -> bool:
     """Returns whether the statement with DuckDB's `plan` may convert a double to text."""
-    conversions = []
-
-    def add_conversion(node: dict[str, Any]) -> dict[str, Any]:
-        is_conversion = node.get("type") == "OPERATOR_CAST" or node.get("name") in ("format", "printf")
-        if is_conversion and "VARCHAR" in json.dumps(node["return_type"]):
-            conversions.extend(node["children"] if "children" in node else [node["child"]])
-        return node
-
-    if not IS_DUCKDB_1 or ('"plans"' in plan and _DOUBLE_TYPE not in plan):
-        return False
-    if "plans" not in json.loads(plan, object_hook=add_conversion):
-        return True
-    return any(_DOUBLE_TYPE in json.dumps(source.get("return_type"), separators=(",", ":")) for source in conversions)
+    if not IS_DUCKDB_1 or '"plans"' not in plan:
+        return IS_DUCKDB_1
+    return '"DOUBLE"' in plan and any(
+        (node.get("type") == "OPERATOR_CAST" or node.get("name") in ("format", "printf"))
+        and contains_type(node, "VARCHAR")
+        and any(contains_type(operand, "DOUBLE") for operand in list_operands(node))
+        for node in list_plan_nodes(plan)
+    )
 
 
 def check_printable_doubles(batch: pa.RecordBatch) -> None:

@@ -15,7 +15,8 @@ from typing import Any, NamedTuple
 import duckdb
 
 from varve._duckdb import parse_query, quote_name
-from varve._optimizers import CONSTANT_FOLDING_OPTIMIZERS, enable_optimizers
+from varve._optimizers import REWRITER_OPTIMIZERS, enable_optimizers
+from varve._plan_nodes import Node, list_operands
 
 # That of io.varve.table.DuckDbPlan, which explains it.
 _STUB_LIMIT = 1 << 61
@@ -24,8 +25,6 @@ _PLAIN_TYPE = re.compile(
     r"U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|FLOAT|DOUBLE|VARCHAR|UUID|INTERVAL|DATE"
     r"|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?"
 )
-
-_Node = dict[str, Any]
 
 
 class Plan(NamedTuple):
@@ -68,14 +67,14 @@ def plan_query(
     return Plan(text, stub_names)
 
 
-def _serialize_plan(connection: duckdb.DuckDBPyConnection, query: str, optimizers: Collection[str]) -> _Node:
+def _serialize_plan(connection: duckdb.DuckDBPyConnection, query: str, optimizers: Collection[str]) -> Node:
     enable_optimizers(connection, optimizers)
     [(text,)] = connection.execute(f"SELECT json_serialize_plan(?, optimize := {bool(optimizers)})", [query]).fetchall()
     return dict(json.loads(text))
 
 
-def _fold_constants(connection: duckdb.DuckDBPyConnection, plan: _Node) -> None:
-    expressions_by_sql: dict[str, list[_Node]] = {}
+def _fold_constants(connection: duckdb.DuckDBPyConnection, plan: Node) -> None:
+    expressions_by_sql: dict[str, list[Node]] = {}
     pending: list[Any] = [plan]
     while pending:
         node = pending.pop()
@@ -88,7 +87,7 @@ def _fold_constants(connection: duckdb.DuckDBPyConnection, plan: _Node) -> None:
                 pending += node.values()
     if not expressions_by_sql:
         return
-    folded = _serialize_plan(connection, f"SELECT {', '.join(expressions_by_sql)}", CONSTANT_FOLDING_OPTIMIZERS)
+    folded = _serialize_plan(connection, f"SELECT {', '.join(expressions_by_sql)}", REWRITER_OPTIMIZERS)
     constants = () if folded["error"] else folded["plans"][0].get("expressions", ())
     for expressions, constant in zip(expressions_by_sql.values(), constants, strict=False):
         for expression in expressions:
@@ -98,7 +97,7 @@ def _fold_constants(connection: duckdb.DuckDBPyConnection, plan: _Node) -> None:
                 expression.update(constant)
 
 
-def _format_expression(node: _Node) -> str | None:
+def _format_expression(node: Node) -> str | None:
     """Returns None unless `node` consists of constants, casts and functions, all with types that have bounds."""
     if node.get("type") == "VALUE_CONSTANT":
         return _format_value(node["value"])
@@ -107,17 +106,17 @@ def _format_expression(node: _Node) -> str | None:
     is_function = node.get("type") == "BOUND_FUNCTION" and not node.get("has_serialize")
     if not (is_cast or is_function) or (type_name := _format_type(node["return_type"])) is None:
         return None
-    # DuckDB 2.0 lists the argument of a cast like those of a function, and gives the function's name as a path.
-    arguments = [_format_expression(child) for child in ([node["child"]] if "child" in node else node["children"])]
+    arguments = list(map(_format_expression, list_operands(node)))
     if not all(arguments):
         return None
     argument_list = ", ".join(map(str, arguments))
     if is_cast:
         return f"CAST({argument_list} AS {type_name})"
+    # DuckDB 2.0 gives the name as a path.
     return f"{quote_name(node['qname']['path'][-1] if 'qname' in node else node['name'])}({argument_list})"
 
 
-def _format_value(constant: _Node) -> str | None:
+def _format_value(constant: Node) -> str | None:
     if constant["is_null"]:
         return "NULL" if constant["type"]["id"] == "NULL" else None
     match type_name := _format_type(constant["type"]), constant["value"]:
@@ -141,7 +140,7 @@ def _format_value(constant: _Node) -> str | None:
     return None
 
 
-def _format_type(sql_type: _Node) -> str | None:
+def _format_type(sql_type: Node) -> str | None:
     name, info = sql_type["id"], sql_type.get("type_info")
     if name == "DECIMAL" and info:
         return f"DECIMAL({info['width']},{info['scale']})"

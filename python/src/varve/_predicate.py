@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import json
 import re
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import Any
@@ -14,6 +13,7 @@ from varve._double_text import check_printable_doubles, may_misprint_doubles
 from varve._duckdb import IS_DUCKDB_1, DuckDb, isolate_try_operators, parse_query, quote_name
 from varve._optimizers import enable_optimizers, select_predicate_optimizers
 from varve._plan import plan_query
+from varve._plan_nodes import contains_type, list_operands, list_plan_nodes
 from varve._runner import Runner
 from varve._scan import TableReader
 from varve._sql_types import format_decoder, get_input_type
@@ -21,7 +21,6 @@ from varve._types import cast_columns
 
 _TIME_WITH_NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9]")
 _ORDERING_OPERATION = re.compile(r"COMPARE_(LESS|GREATER|BETWEEN)\w* |BOUND_FUNCTION (least|greatest|\w+_sort)")
-_BIT_TYPE = '"id": "BIT"'
 
 
 class Predicate:
@@ -112,20 +111,10 @@ def _check_time_precision(text: str, fields: list[pa.Field]) -> None:
 
 def _check_bit_order(plan: str) -> None:
     """DuckDB 1.5 orders bit strings by their stored bytes, and the command by their bits."""
-
-    def check_node(node: dict[str, Any]) -> dict[str, Any]:
-        if _ORDERING_OPERATION.fullmatch(f"{node.get('type')} {node.get('name', '')}"):
-            operands = (node[key] for key in ("left", "input") if key in node)
-            types = (
-                operand.get("return_type") or operand["value"]["type"]
-                for operand in [*operands, *node.get("children", ())]
-            )
-            if any(_BIT_TYPE in json.dumps(sql_type) for sql_type in types):
-                raise ValueError("The filter compares the order of BIT values; cast them to VARCHAR")
-        return node
-
-    if '"BIT"' in plan and IS_DUCKDB_1:
-        json.loads(plan, object_hook=check_node)
+    for node in list_plan_nodes(plan) if IS_DUCKDB_1 and '"BIT"' in plan else ():
+        is_ordering = _ORDERING_OPERATION.fullmatch(f"{node.get('type')} {node.get('name', '')}")
+        if is_ordering and any(contains_type(operand, "BIT") for operand in list_operands(node)):
+            raise ValueError("The filter compares the order of BIT values; cast them to VARCHAR")
 
 
 async def scan_matching_rows(

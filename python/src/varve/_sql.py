@@ -12,7 +12,7 @@ import pyarrow.dataset
 from varve._double_text import check_printable_doubles, may_misprint_doubles
 from varve._duckdb import DuckDb, isolate_try_operators, parse_query, quote_name
 from varve._iterators import ResultIterator
-from varve._optimizers import QUERY_OPTIMIZERS, QUERY_PLAN_OPTIMIZERS, enable_optimizers
+from varve._optimizers import QUERY_PLAN_OPTIMIZERS, enable_optimizers, select_query_optimizers
 from varve._packed import add_codes, get_compact_type, is_text_type
 from varve._parameters import check_parameter, convert_parameter
 from varve._plan import plan_query
@@ -133,7 +133,7 @@ class Query:
             _create_view(connection, name, dataset)
         if readers:
             plan = plan_query(connection, self._text, self._parameters, readers, QUERY_PLAN_OPTIMIZERS)
-            enable_optimizers(connection, QUERY_OPTIMIZERS)
+            enable_optimizers(connection, select_query_optimizers(plan.text))
             prints_doubles = may_misprint_doubles(plan.text)
             for name, reader in readers.items():
                 datasets[name].prints_doubles = prints_doubles

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.varve.table.DuckDbPlan;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,15 +30,13 @@ final class PlanSerializer {
     private PlanSerializer() {}
 
     /** Changes the enabled optimizers of {@code session}. */
-    static DuckDbPlan planQuery(SqlSession session, String sql, Set<String> optimizers) {
+    static JsonNode planQuery(SqlSession session, String sql, Set<String> optimizers) {
         JsonNode plan = serializePlan(session, sql, optimizers);
         Map<String, List<ObjectNode>> expressionsBySql = new LinkedHashMap<>();
         collectConstantExpressions(plan, expressionsBySql);
         if (!expressionsBySql.isEmpty()) {
             JsonNode constants = serializePlan(
-                            session,
-                            "SELECT " + String.join(", ", expressionsBySql.keySet()),
-                            Optimizers.CONSTANT_FOLDING)
+                            session, "SELECT " + String.join(", ", expressionsBySql.keySet()), Optimizers.REWRITER)
                     .at("/plans/0/expressions");
             int index = 0;
             for (List<ObjectNode> expressions : expressionsBySql.values()) {
@@ -51,7 +48,7 @@ final class PlanSerializer {
                 }
             }
         }
-        return new DuckDbPlan(plan.toString());
+        return plan;
     }
 
     private static JsonNode serializePlan(SqlSession session, String sql, Set<String> optimizers) {

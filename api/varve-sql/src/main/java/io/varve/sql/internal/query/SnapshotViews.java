@@ -29,10 +29,12 @@ final class SnapshotViews {
             session.beginTransaction(() -> {
                 earlierScannedBytes = getScannedBytes();
                 planners.clear();
-                FilterFinder.findFilters(session, sql, namedTables.keySet(), namedTables, Optimizers.QUERY_PLAN)
+                FilterFinder.Result result = FilterFinder.findFilters(
+                        session, sql, namedTables.keySet(), namedTables, Optimizers.QUERY_PLAN);
+                result.filters()
                         .forEach((name, filter) ->
                                 planners.put(name, new ScanPlanner(requireNonNull(namedTables.get(name)), filter)));
-                Optimizers.enableOnly(session, Optimizers.QUERY);
+                Optimizers.enableOnly(session, Optimizers.selectForQuery(result.plan()));
             });
         }
     }
