@@ -169,12 +169,17 @@ class InterruptedCommandTest extends TableCommandTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"echo 2 > >(sleep 0.5; cat)", "{ sleep 0.5; echo 2; } &", "set +e; false; echo 2"})
+    @ValueSource(
+            strings = {
+                "echo 3 > >(sleep 0.3; echo 2; sleep 0.3; cat)",
+                "{ sleep 0.3; echo 2; sleep 0.3; echo 3; } &",
+                "set +e; false; seq 2 3"
+            })
     void producerOutputEndsWithItsLastWriter(String ending) {
         runJson("import", database, "events", "--format=csv", "--from-command=echo id; echo 1; " + ending)
                 .assertExitCode(0);
 
-        assertThat(queryRows("FROM events")).isEqualTo("[[1],[2]]");
+        assertThat(queryRows("FROM events")).isEqualTo("[[1],[2],[3]]");
     }
 
     @Test
