@@ -86,6 +86,7 @@ class Rewrite(Change):
         self._state = state
         self._new_metadata = b""
         self._new_block_count = 0
+        self._omitted_fields: set[str] = set()
         self._matches: dict[tuple[int, int], tuple[int, bytes]] = {}
         """By block id and version of its marks: the number of matching rows, and `BlockRemoval.deleted_rows`."""
         self._staged = TableChange()
@@ -136,7 +137,11 @@ class Rewrite(Change):
                 # Without bounds, the replacement is ordered with every concurrent upsert and replacement.
                 change.no_insertion.since_version = state.version
         if not set(self._staged_copies) <= set(map(_identify_copy, removals)) or skipped_rows != self._skipped_rows:
+            checked_fields = self._omitted_fields
             await self._start_over(state, rows, skipped_rows)
+            if rows is not None and self._key_indexes is not None and not self._omitted_fields <= checked_fields:
+                # With an order column, the plan preceded the encoding. This one only checks the fields.
+                await self._plan_upsert(state, rows, self._key_indexes)
         await self._copy_blocks(state, removals)
         if rows is None and not removals:
             del commit.changes[:]
@@ -174,6 +179,7 @@ class Rewrite(Change):
                 for response in await self._send_reads(requests):
                     self._new_metadata = response.encoded_rows.new_table_metadata
                     self._new_block_count += len(response.encoded_rows.blocks)
+                    self._omitted_fields.update(response.encoded_rows.omitted_fields)
                     self._pending_rows += response.encoded_rows.blocks
                 await self._stage_excess_blocks()
         self._state = state
@@ -191,6 +197,7 @@ class Rewrite(Change):
             order_column=None if self._order_index is None else rows.schema.names[self._order_index],
             is_order_column_in_key=self._order_index in key_indexes,
             may_merge_blocks=self._is_first_plan,
+            omitted_fields=sorted(self._omitted_fields),
         )
         self._is_first_plan = False
         return (await self._send_read(Request(plan_upsert=upsert))).upsert_plan

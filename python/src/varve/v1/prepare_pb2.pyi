@@ -31,7 +31,7 @@ class SortKey(_message.Message):
     def __init__(self, columns: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class PlanUpsert(_message.Message):
-    __slots__ = ("version", "table", "table_metadata", "columns", "key_rows", "order_column", "is_order_column_in_key", "may_merge_blocks")
+    __slots__ = ("version", "table", "table_metadata", "columns", "key_rows", "order_column", "is_order_column_in_key", "may_merge_blocks", "omitted_fields")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     TABLE_METADATA_FIELD_NUMBER: _ClassVar[int]
@@ -40,6 +40,7 @@ class PlanUpsert(_message.Message):
     ORDER_COLUMN_FIELD_NUMBER: _ClassVar[int]
     IS_ORDER_COLUMN_IN_KEY_FIELD_NUMBER: _ClassVar[int]
     MAY_MERGE_BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    OMITTED_FIELDS_FIELD_NUMBER: _ClassVar[int]
     version: int
     table: str
     table_metadata: bytes
@@ -48,7 +49,8 @@ class PlanUpsert(_message.Message):
     order_column: str
     is_order_column_in_key: bool
     may_merge_blocks: bool
-    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., key_rows: _Optional[_Iterable[bytes]] = ..., order_column: _Optional[str] = ..., is_order_column_in_key: bool = ..., may_merge_blocks: bool = ...) -> None: ...
+    omitted_fields: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., key_rows: _Optional[_Iterable[bytes]] = ..., order_column: _Optional[str] = ..., is_order_column_in_key: bool = ..., may_merge_blocks: bool = ..., omitted_fields: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class UpsertPlan(_message.Message):
     __slots__ = ("change", "removals", "replaced_row_count", "skipped_rows")

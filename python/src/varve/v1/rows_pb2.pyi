@@ -24,18 +24,20 @@ class EncodeRows(_message.Message):
     def __init__(self, table_metadata: _Optional[bytes] = ..., rows: _Optional[bytes] = ...) -> None: ...
 
 class EncodedRows(_message.Message):
-    __slots__ = ("new_table_metadata", "blocks", "row_hashes", "deleted_rows", "move")
+    __slots__ = ("new_table_metadata", "blocks", "row_hashes", "deleted_rows", "move", "omitted_fields")
     NEW_TABLE_METADATA_FIELD_NUMBER: _ClassVar[int]
     BLOCKS_FIELD_NUMBER: _ClassVar[int]
     ROW_HASHES_FIELD_NUMBER: _ClassVar[int]
     DELETED_ROWS_FIELD_NUMBER: _ClassVar[int]
     MOVE_FIELD_NUMBER: _ClassVar[int]
+    OMITTED_FIELDS_FIELD_NUMBER: _ClassVar[int]
     new_table_metadata: bytes
     blocks: _containers.RepeatedCompositeFieldContainer[_commit_pb2.NewBlock]
     row_hashes: _containers.RepeatedScalarFieldContainer[bytes]
     deleted_rows: _containers.RepeatedScalarFieldContainer[int]
     move: _commit_pb2.RowMove
-    def __init__(self, new_table_metadata: _Optional[bytes] = ..., blocks: _Optional[_Iterable[_Union[_commit_pb2.NewBlock, _Mapping]]] = ..., row_hashes: _Optional[_Iterable[bytes]] = ..., deleted_rows: _Optional[_Iterable[int]] = ..., move: _Optional[_Union[_commit_pb2.RowMove, _Mapping]] = ...) -> None: ...
+    omitted_fields: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, new_table_metadata: _Optional[bytes] = ..., blocks: _Optional[_Iterable[_Union[_commit_pb2.NewBlock, _Mapping]]] = ..., row_hashes: _Optional[_Iterable[bytes]] = ..., deleted_rows: _Optional[_Iterable[int]] = ..., move: _Optional[_Union[_commit_pb2.RowMove, _Mapping]] = ..., omitted_fields: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ReadRows(_message.Message):
     __slots__ = ("version", "table", "block_id", "table_metadata", "columns", "first_row", "filter", "head", "selected_rows", "packed_blocks")

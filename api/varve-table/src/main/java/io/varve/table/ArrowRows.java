@@ -3,9 +3,11 @@ package io.varve.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Sets;
 import io.varve.protocol.runtime.WorkMeter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -61,6 +63,16 @@ public final class ArrowRows {
      */
     public static VectorSchemaRoot convertRows(
             VectorSchemaRoot rows, DictionaryProvider dictionaries, TableSchema schema, BufferAllocator allocator) {
+        return convertRows(rows, dictionaries, schema, allocator, new OmittedFields());
+    }
+
+    /** Like the other {@code convertRows}, and adds the struct fields that a text of {@code rows} lacks to {@code omittedFields}. */
+    public static VectorSchemaRoot convertRows(
+            VectorSchemaRoot rows,
+            DictionaryProvider dictionaries,
+            TableSchema schema,
+            BufferAllocator allocator,
+            OmittedFields omittedFields) {
         checkArgument(
                 rows.getFieldVectors().size() == schema.columns().size(),
                 "rows has %s columns; expected %s",
@@ -78,7 +90,7 @@ public final class ArrowRows {
                         sourceType,
                         column.type());
             }
-            convertVector(source, dictionaries, target, column);
+            convertVector(source, dictionaries, target, column, omittedFields);
         });
     }
 
@@ -196,7 +208,16 @@ public final class ArrowRows {
     }
 
     static void convertVector(FieldVector source, DictionaryProvider dictionaries, FieldVector target, Column column) {
-        copyVector(source, dictionaries, target, column);
+        convertVector(source, dictionaries, target, column, new OmittedFields());
+    }
+
+    static void convertVector(
+            FieldVector source,
+            DictionaryProvider dictionaries,
+            FieldVector target,
+            Column column,
+            OmittedFields omittedFields) {
+        copyVector(source, dictionaries, target, column, omittedFields);
         if (column.type().containsType(ArrowRows::isBignum)
                 && !source.getField()
                         .getMetadata()
@@ -209,17 +230,26 @@ public final class ArrowRows {
 
     /** Copies a nested vector even if it has the layout, because DuckDB requires that the children of a null are null. */
     private static void copyVector(
-            FieldVector source, DictionaryProvider dictionaries, FieldVector target, Column column) {
+            FieldVector source,
+            DictionaryProvider dictionaries,
+            FieldVector target,
+            Column column,
+            OmittedFields omittedFields) {
         if (!column.type().isNested()
                 && source.getClass() == target.getClass()
                 && ArrowTypes.hasLayout(source.getField(), column.type())) {
             source.makeTransferPair(target).splitAndTransfer(0, source.getValueCount());
             return;
         }
+        Set<FieldVector> omittedVectors = Sets.newIdentityHashSet();
         try {
-            new VectorAppender(source, target, column.type(), dictionaries).appendRange(0, 0, source.getValueCount());
+            new VectorAppender(source, target, column.type(), dictionaries, omittedVectors::add)
+                    .appendRange(0, 0, source.getValueCount());
         } catch (InexactValueException e) {
             throw new InexactValueException(column, e.getValue());
+        }
+        if (!omittedVectors.isEmpty()) {
+            omittedFields.addVectors(column, target, omittedVectors::contains);
         }
     }
 

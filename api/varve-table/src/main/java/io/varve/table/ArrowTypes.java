@@ -26,6 +26,10 @@ import org.apache.arrow.vector.types.pojo.FieldType;
 /** Maps between columns and Arrow fields. */
 final class ArrowTypes {
     static final String TYPE_KEY = "varve.type";
+
+    /** Marks a struct field that some of a client's dictionaries lacked. See rows.proto. */
+    static final String ABSENT_KEY = "varve.absent";
+
     private static final ColumnType HUGEINT = new ColumnType("HUGEINT");
 
     private ArrowTypes() {}

@@ -231,6 +231,7 @@ public final class ChangePlanner {
                 .filter(name -> !name.equals(orderName) || request.getIsOrderColumnInKey())
                 .toList();
         UpsertKeys keys = new UpsertKeys(written, stored, keyNames, orderName);
+        keys.getOmittedFields().addPaths(request.getOmittedFieldsList());
         for (ByteString rows : request.getKeyRowsList()) {
             checkArgument(listNames(rows).equals(names), "The streams of key_rows have different columns");
             List<EncodedBlock> blocks = WorkMeter.runScoped(() -> RowCodec.encodeInTableTypes(schema, rows));

@@ -175,9 +175,11 @@ final class KeyLookup {
         });
     }
 
-    /** Throws {@link TableException} if one of the {@code replacedRows} of {@code blocks} has a value in a column that the upsert lacks. */
+    /** Throws {@link TableException} if one of the {@code replacedRows} of {@code blocks} has a value in a column or field that the upsert lacks. */
     void checkOmittedColumns(TableSnapshot base, List<BlockInfo> blocks, Map<Long, BitSet> replacedRows) {
-        List<Column> columns = keys.listOmittedColumns(base.getSchema());
+        List<OmittedFields.Part> parts = keys.listOmittedParts(base.getSchema());
+        List<Column> columns =
+                parts.stream().map(OmittedFields.Part::column).distinct().toList();
         List<BlockInfo> unchecked = blocks.stream()
                 .filter(block -> !columns.isEmpty()
                         && replacedRows.containsKey(block.getId())
@@ -193,11 +195,12 @@ final class KeyLookup {
             BitSet visible = RowIndexes.toVisible(stored, block.getInfo().getMarkedRows());
             try (BufferAllocator allocator = MeteredAllocator.createAllocator(Long.MAX_VALUE);
                     VectorSchemaRoot rows = block.readStoredRows(columns, allocator)) {
-                for (FieldVector vector : rows.getFieldVectors()) {
-                    if (!visible.stream().allMatch(vector::isNull)) {
+                for (OmittedFields.Part part : parts) {
+                    FieldVector vector = rows.getVector(columns.indexOf(part.column()));
+                    if (visible.stream().anyMatch(row -> part.hasValue(vector, row))) {
                         throw new TableException(
-                                "The upsert lacks column '%s', in which a row that it replaces has a value; an upsert replaces whole rows"
-                                        .formatted(vector.getName()));
+                                "The upsert lacks %s, in which a row that it replaces has a value; an upsert replaces whole rows"
+                                        .formatted(part.describePart()));
                     }
                 }
             }

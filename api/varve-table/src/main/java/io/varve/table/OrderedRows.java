@@ -49,7 +49,7 @@ final class OrderedRows {
 
     /** New blocks hold each column of {@code rowSchema} as the corresponding one of {@code storedColumns}. */
     OrderedRows(TableSchema rowSchema, List<Column> storedColumns, Column orderColumn) {
-        if (!SortKeys.hasKeys(orderColumn.type())) {
+        if (!SortKeys.hasRowKeys(orderColumn.type())) {
             throw new IllegalArgumentException(
                     "Order column '%s' has the type %s; expected a number, a date, a timestamp or VARCHAR"
                             .formatted(orderColumn.name(), orderColumn.type()));

@@ -65,11 +65,13 @@ public final class RowCodec {
             if (tableMetadata.isEmpty()) {
                 result.setNewTableMetadata(UnsafeByteOperations.unsafeWrap(schema.toMetadata()));
             }
-            encodeArrays(arrays, selectStoredColumns(schema, arrays), allocator)
+            List<Column> stored = selectStoredColumns(schema, arrays);
+            OmittedFields omittedFields = new OmittedFields();
+            encodeArrays(schema, arrays, stored, omittedFields, allocator)
                     .forEach(block -> result.addBlocks(describeBlock(block))
                             .addRowHashes(UnsafeByteOperations.unsafeWrap(
                                     HexFormat.of().parseHex(block.hashRows()))));
-            return result.build();
+            return result.addAllOmittedFields(omittedFields.listPaths()).build();
         });
     }
 
@@ -109,7 +111,7 @@ public final class RowCodec {
                                     schema.schema().getColumn(array.field().getName()))
                             .orElseThrow())
                     .toList();
-            return encodeArrays(arrays, stored, allocator);
+            return encodeArrays(schema, arrays, stored, new OmittedFields(), allocator);
         });
     }
 
@@ -136,13 +138,21 @@ public final class RowCodec {
     }
 
     private static List<EncodedBlock> encodeArrays(
-            List<ArrowArray> arrays, List<Column> stored, BufferAllocator allocator) {
+            StoredSchema schema,
+            List<ArrowArray> arrays,
+            List<Column> stored,
+            OmittedFields omittedFields,
+            BufferAllocator allocator) {
         try (VectorSchemaRoot converted = ArrowRows.createRows(
                 stored,
                 arrays.get(0).length(),
                 allocator,
                 (target, index) -> convertArray(
-                        arrays.get(index), target, stored.get(index).type()))) {
+                        arrays.get(index),
+                        target,
+                        schema.schema().getColumn(arrays.get(index).field().getName()),
+                        stored.get(index).type(),
+                        omittedFields))) {
             return BlockBuilder.encodeBlocks(converted, stored, allocator);
         }
     }
@@ -275,29 +285,58 @@ public final class RowCodec {
     /** Data frames choose the widths of numbers and the units of times themselves, so there the values decide. */
     static boolean isConvertible(ColumnType source, ColumnType target) {
         return ArrowRows.isConvertible(source, target, (from, to) -> {
+            if (to.getKind() == Kind.MAP) {
+                return isConvertibleToMap(
+                        from,
+                        to.getChildType(0).getChildType(0),
+                        to.getChildType(0).getChildType(1));
+            }
             if (from.getArrowType() instanceof ArrowType.Timestamp first
                     && to.getArrowType() instanceof ArrowType.Timestamp second) {
                 return (first.getTimezone() == null) == (second.getTimezone() == null);
             }
-            return (from.getKind() == Kind.TIME && to.getKind() == Kind.TIME)
+            return (from.equals(ColumnType.BLOB) && to.getKind() == Kind.UUID)
+                    || (from.getKind() == Kind.TIME && to.getKind() == Kind.TIME)
                     || (NUMBERS.contains(from.getKind()) && NUMBERS.contains(to.getKind()));
         });
     }
 
-    /** A data frame's library guesses the type of such a column, so it fits any. */
-    private static boolean hasOnlyNulls(ArrowArray array) {
-        return array.length() > 0 && array.nullCount() == array.length();
+    /** A library that lacks the table's schema infers a struct from dictionaries, and a list of lists from pairs. */
+    private static boolean isConvertibleToMap(ColumnType source, ColumnType key, ColumnType value) {
+        if (source.getKind() == Kind.STRUCT) {
+            return key.equals(ColumnType.VARCHAR)
+                    && source.getChildren().stream().allMatch(field -> isConvertible(field.type(), value));
+        }
+        return source.getKind() == Kind.LIST
+                && source.getChildType(0).getKind() == Kind.LIST
+                && isConvertible(source.getChildType(0).getChildType(0), key)
+                && isConvertible(source.getChildType(0).getChildType(0), value);
     }
 
-    private static void convertArray(ArrowArray array, FieldVector target, ColumnType type) {
+    /** A data frame's library guesses the type of such a column, also of an empty one, so it fits any. */
+    private static boolean hasOnlyNulls(ArrowArray array) {
+        return array.nullCount() == array.length();
+    }
+
+    private static void convertArray(
+            ArrowArray array,
+            FieldVector target,
+            Column tableColumn,
+            ColumnType storedType,
+            OmittedFields omittedFields) {
         try (FieldVector source = hasOnlyNulls(array)
                 ? new NullVector(array.field().getName(), array.length())
                 : array.field().createVector(target.getAllocator())) {
             if (!hasOnlyNulls(array)) {
                 array.loadVector(source);
+                if (tableColumn.type().isNested()) {
+                    omittedFields.addAbsentFields(tableColumn, array.field());
+                    omittedFields.addMissingFields(
+                            tableColumn, ArrowTypes.inferType(array.field(), ArrowRows.NO_DICTIONARIES));
+                }
             }
-            Column column = new Column(array.field().getName(), type);
-            ArrowRows.convertVector(source, ArrowRows.NO_DICTIONARIES, target, column);
+            Column column = new Column(tableColumn.name(), storedType);
+            ArrowRows.convertVector(source, ArrowRows.NO_DICTIONARIES, target, column, omittedFields);
             target.setValueCount(array.length());
             ArrayValidator.checkNewMapKeys(target, column);
         }

@@ -36,8 +36,15 @@ final class SortKeys {
         return !type.allowsTextBlocks() && !type.equals(ColumnType.BOOLEAN) && !type.equals(ColumnType.BLOB);
     }
 
+    /** Returns whether rows can be ordered by a column of {@code type}, which needs no bounds. */
+    static boolean hasRowKeys(ColumnType type) {
+        return hasKeys(type)
+                || type.getKind() == ColumnType.Kind.INTEGER
+                || type.getKind() == ColumnType.Kind.TIMESTAMP;
+    }
+
     /**
-     * Returns a function from the index of a row of {@code arrays}, whose types {@link #hasKeys}, to a key that sorts like the
+     * Returns a function from the index of a row of {@code arrays}, whose types {@link #hasRowKeys}, to a key that sorts like the
      * row with nulls last. Unlike the keys of bounds, it is not truncated.
      */
     static IntFunction<byte[]> createRowEncoder(List<ArrowArray> arrays) {
@@ -70,15 +77,22 @@ final class SortKeys {
                 return key;
             };
         }
-        if (array.getType() instanceof ArrowType.Decimal) {
-            return row -> ByteBuffer.allocate(17)
-                    .putLong(1, data.getLong(16 * row + 8) ^ Long.MIN_VALUE)
-                    .putLong(9, data.getLong(16 * row))
-                    .array();
+        if (array.getType() instanceof ArrowType.Decimal decimal) {
+            int wordCount = decimal.getBitWidth() / Long.SIZE;
+            return row -> {
+                ByteBuffer key = ByteBuffer.allocate(1 + Long.BYTES * wordCount).position(1);
+                for (int word = wordCount - 1; word >= 0; word--) {
+                    long bits = data.getLong(Long.BYTES * (wordCount * row + word));
+                    key.putLong(word == wordCount - 1 ? bits ^ Long.MIN_VALUE : bits);
+                }
+                return key.array();
+            };
         }
-        IntToLongFunction reader = Types.getMinorTypeForArrowType(array.getType()) == Types.MinorType.UINT8
-                ? row -> data.getLong(8 * row) ^ Long.MIN_VALUE
-                : requireNonNull(createKeyReader(array));
+        IntToLongFunction reader = switch (Types.getMinorTypeForArrowType(array.getType())) {
+            case UINT8 -> row -> data.getLong(8 * row) ^ Long.MIN_VALUE;
+            case TIMESTAMPNANOTZ -> row -> data.getLong(8 * row);
+            default -> requireNonNull(createKeyReader(array));
+        };
         return row -> ByteBuffer.allocate(9)
                 .putLong(1, reader.applyAsLong(row) ^ Long.MIN_VALUE)
                 .array();

@@ -158,13 +158,13 @@ record StoredSchema(
         return Bytes.concat(prefix.toByteArray(), new Schema(fields, metadata).serializeAsMessage());
     }
 
-    /** Returns the columns of the sort key, up to the first that was dropped or widened to a type without bounds. */
+    /** Returns the columns of the sort key, up to the first that was dropped or widened to a type without an order. */
     List<Column> getSortKey() {
         return sortKeyNames.stream()
                 .map(name -> schema.columns().stream()
                         .filter(column ->
                                 getStoredColumns(column.name()).get(0).name().equals(name))
-                        .filter(column -> SortKeys.hasKeys(column.type()))
+                        .filter(column -> SortKeys.hasRowKeys(column.type()))
                         .findFirst())
                 .takeWhile(Optional::isPresent)
                 .flatMap(Optional::stream)
@@ -175,7 +175,7 @@ record StoredSchema(
     List<Column> resolveSortKey(List<String> names) {
         List<Column> columns = names.stream().map(schema::getColumn).distinct().toList();
         for (Column column : columns) {
-            if (!SortKeys.hasKeys(column.type())) {
+            if (!SortKeys.hasRowKeys(column.type())) {
                 throw new TableException(
                         "Cannot sort by column '%s': blocks have no bounds for its type %s; expected a number, a date, a timestamp or VARCHAR"
                                 .formatted(column.name(), column.type()));

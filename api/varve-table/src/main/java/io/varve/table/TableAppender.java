@@ -31,6 +31,11 @@ public final class TableAppender implements AutoCloseable {
         return writer.getSchema();
     }
 
+    /** See {@link TableWriter#getOmittedFields}. */
+    public OmittedFields getOmittedFields() {
+        return writer.getOmittedFields();
+    }
+
     public long getRowCount() {
         return writer.getRowCount();
     }

@@ -87,7 +87,7 @@ public final class TableTransaction implements AutoCloseable {
 
     /**
      * Like {@link #newAppend}, but each row replaces all rows with equal values in {@code keyColumns}. A key that is
-     * repeated or has a null fails the transaction, as does a replaced row with a value in a column that {@code schema} lacks.
+     * repeated or has a null fails the transaction, as does a replaced row with a value in a column or a struct field that {@code schema} lacks.
      */
     public TableWriter newUpsert(String table, TableSchema schema, List<String> keyColumns) {
         return addWriter(table, schema, keyColumns, null);

@@ -60,6 +60,11 @@ public final class TableWriter {
         return schema;
     }
 
+    /** A caller that converts its input to the writer's schema adds the struct fields that the input lacks. Only an upsert reads them. */
+    public OmittedFields getOmittedFields() {
+        return keys == null ? new OmittedFields() : keys.getOmittedFields();
+    }
+
     public long getRowCount() {
         return rowCount;
     }

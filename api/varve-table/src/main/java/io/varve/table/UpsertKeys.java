@@ -56,6 +56,7 @@ final class UpsertKeys {
     private final Map<String, NavigableSet<byte[]>> sortKeys = new HashMap<>();
     private final List<Integer> sentHashes = new ArrayList<>();
     private final KeyBloomFilter filter = new KeyBloomFilter();
+    private final OmittedFields omittedFields = new OmittedFields();
     private final @Nullable OrderedRows orderedRows;
     private final TableSchema rowSchema;
     private final TableSchema keySchema;
@@ -198,10 +199,12 @@ final class UpsertKeys {
         }
     }
 
-    List<Column> listOmittedColumns(TableSchema tableSchema) {
-        return tableSchema.columns().stream()
-                .filter(column -> rowSchema.findColumn(column.name()).isEmpty())
-                .toList();
+    List<OmittedFields.Part> listOmittedParts(TableSchema tableSchema) {
+        return omittedFields.listParts(rowSchema, tableSchema);
+    }
+
+    OmittedFields getOmittedFields() {
+        return omittedFields;
     }
 
     /** Omits the key columns in which equal values can have different bytes. */

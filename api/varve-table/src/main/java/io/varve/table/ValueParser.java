@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
@@ -46,19 +47,29 @@ final class ValueParser {
 
     private final String text;
     private final boolean isStoredText;
+    private final Consumer<FieldVector> omissionListener;
     private int position;
     private long attemptCount;
     private boolean isJsonText;
 
-    private ValueParser(String text, boolean isJsonText, boolean isStoredText) {
+    private ValueParser(String text, boolean isJsonText, boolean isStoredText, Consumer<FieldVector> omissionListener) {
+        this.omissionListener = omissionListener;
         this.isStoredText = isStoredText;
         this.text = text;
         this.isJsonText = isJsonText;
     }
 
-    /** Throws {@link InexactValueException} unless {@code bytes} are the text of a value of the type of {@code column}. */
-    static void parseValue(ByteBuffer bytes, Column column, @Nullable FieldVector target, int index) {
-        parseText(bytes, column, target, index, /* isStoredText= */ false);
+    /**
+     * Throws {@link InexactValueException} unless {@code bytes} are the text of a value of the type of {@code column}. {@code
+     * omissionListener} gets the vector of each struct field that the text lacks.
+     */
+    static void parseValue(
+            ByteBuffer bytes,
+            Column column,
+            @Nullable FieldVector target,
+            int index,
+            Consumer<FieldVector> omissionListener) {
+        parseText(bytes, column, target, index, /* isStoredText= */ false, omissionListener);
     }
 
     /** Parses the rows from {@code firstRow} on of a block's SQL text, which release 0.1.0 wrote, to the start of {@code target}. */
@@ -66,13 +77,24 @@ final class ValueParser {
             ArrowArray array, Column column, @Nullable FieldVector target, int firstRow, int rowCount) {
         for (int index = 0; index < rowCount; index++) {
             if (!array.isNull(firstRow + index)) {
-                parseText(array.getValueBuffer(firstRow + index), column, target, index, /* isStoredText= */ true);
+                parseText(
+                        array.getValueBuffer(firstRow + index),
+                        column,
+                        target,
+                        index,
+                        /* isStoredText= */ true,
+                        field -> {});
             }
         }
     }
 
     private static void parseText(
-            ByteBuffer bytes, Column column, @Nullable FieldVector target, int index, boolean isStoredText) {
+            ByteBuffer bytes,
+            Column column,
+            @Nullable FieldVector target,
+            int index,
+            boolean isStoredText,
+            Consumer<FieldVector> omissionListener) {
         if (bytes.remaining() > MAX_SHARED_TEXT_BYTES) {
             WorkMeter.requireExclusiveStep();
         }
@@ -80,7 +102,8 @@ final class ValueParser {
             boolean isJsonText = !isStoredText && text.startsWith(ArrowRows.JSON_TEXT_PREFIX);
             long copyBytes = isJsonText ? 2L * text.length() : 0;
             WorkMeter.reserveBytes(copyBytes);
-            ValueParser parser = new ValueParser(text.substring(isJsonText ? 1 : 0), isJsonText, isStoredText);
+            ValueParser parser =
+                    new ValueParser(text.substring(isJsonText ? 1 : 0), isJsonText, isStoredText, omissionListener);
             try {
                 return parser.readWholeText(column.type(), target, index);
             } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
@@ -159,7 +182,8 @@ final class ValueParser {
                 String jsonKey = isJson ? readScalar(":", false) : "";
                 checkArgument(
                         isJson
-                                ? new ValueParser(jsonKey, false, isStoredText).readWholeText(keyType, keys, index)
+                                ? new ValueParser(jsonKey, false, isStoredText, omissionListener)
+                                        .readWholeText(keyType, keys, index)
                                 : readNullable(keyType, "=", keys, index));
                 String keyText = isJson ? '"' + jsonKey : SPACE.trimFrom(text.substring(start, position));
                 checkArgument(keyTexts.add(keyText));
@@ -196,6 +220,12 @@ final class ValueParser {
         if (type.getKind() == Kind.UNION) {
             checkArgument(count == 1 && !present.get(0));
             writeScalar(getChild(target, 0), index, new byte[] {(byte) (present.nextSetBit(0) - 1)});
+        } else if (target != null) {
+            for (int field = present.nextClearBit(0);
+                    field < type.getChildren().size();
+                    field = present.nextClearBit(field + 1)) {
+                omissionListener.accept(requireNonNull(getChild(target, field)));
+            }
         }
     }
 

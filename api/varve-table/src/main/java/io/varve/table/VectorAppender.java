@@ -1,5 +1,7 @@
 package io.varve.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.table.ColumnType.Kind;
 import java.nio.ByteBuffer;
@@ -9,7 +11,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseIntVector;
@@ -20,6 +24,7 @@ import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.NullVector;
 import org.apache.arrow.vector.UInt8Vector;
+import org.apache.arrow.vector.VarBinaryVector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.complex.FixedSizeListVector;
 import org.apache.arrow.vector.complex.LargeListVector;
@@ -40,6 +45,7 @@ final class VectorAppender {
     private final FieldVector target;
     private final ColumnType type;
     private final DictionaryProvider dictionaries;
+    private final Consumer<FieldVector> omissionListener;
     private final boolean hasNulls;
     private final boolean isMapEntry;
     private final RunCopier copier;
@@ -54,7 +60,17 @@ final class VectorAppender {
     }
 
     VectorAppender(FieldVector source, FieldVector target, ColumnType type, DictionaryProvider dictionaries) {
-        this(source, target, type, dictionaries, /* isMapEntry= */ false);
+        this(source, target, type, dictionaries, field -> {});
+    }
+
+    /** {@code omissionListener} gets the vector of each struct field that the text of a value lacks. */
+    VectorAppender(
+            FieldVector source,
+            FieldVector target,
+            ColumnType type,
+            DictionaryProvider dictionaries,
+            Consumer<FieldVector> omissionListener) {
+        this(source, target, type, dictionaries, omissionListener, /* isMapEntry= */ false);
     }
 
     private VectorAppender(
@@ -62,7 +78,9 @@ final class VectorAppender {
             FieldVector target,
             ColumnType type,
             DictionaryProvider dictionaries,
+            Consumer<FieldVector> omissionListener,
             boolean isMapEntry) {
+        this.omissionListener = omissionListener;
         this.isMapEntry = isMapEntry;
         this.source = source instanceof ExtensionTypeVector<?> extension ? extension.getUnderlyingVector() : source;
         this.target = target;
@@ -106,16 +124,24 @@ final class VectorAppender {
         }
         if (source.getField().getDictionary() != null) {
             VectorAppender values = new VectorAppender(
-                    ArrowTypes.getDictionary(source.getField(), dictionaries), target, type, dictionaries);
+                    ArrowTypes.getDictionary(source.getField(), dictionaries),
+                    target,
+                    type,
+                    dictionaries,
+                    omissionListener);
             return copyEach((from, to) ->
                     values.appendRange(Math.toIntExact(((BaseIntVector) source).getValueAsLong(from)), to, 1));
         }
         if (source instanceof RunEndEncodedVector runs) {
-            VectorAppender values = new VectorAppender(runs.getValuesVector(), target, type, dictionaries);
+            VectorAppender values =
+                    new VectorAppender(runs.getValuesVector(), target, type, dictionaries, omissionListener);
             return copyEach((from, to) -> values.appendRange(runs.getPhysicalIndex(from), to, 1));
         }
         if (!source.getChildrenFromFields().isEmpty()) {
-            return target instanceof StructVector ? createStructCopier() : createListCopier();
+            if (source instanceof StructVector) {
+                return target instanceof MapVector ? createDictionaryCopier() : createStructCopier();
+            }
+            return target instanceof StructVector ? createPairCopier() : createListCopier();
         }
         ArrowType sourceType = ArrowTypes.getStorageType(source.getField());
         if (sourceType instanceof ArrowType.Timestamp timestamp && timestamp.getTimezone() != null) {
@@ -139,12 +165,20 @@ final class VectorAppender {
     }
 
     private RunCopier createConverter(Column column) {
+        if (source instanceof VarBinaryVector bytes && type.getKind() == Kind.UUID) {
+            return copyEach((from, to) -> {
+                if (bytes.getValueLength(from) != ((BaseFixedWidthVector) target).getTypeWidth()) {
+                    throw new InexactValueException(column, bytes.getValueLength(from) + " bytes");
+                }
+                writeScalar(target, to, bytes.get(from));
+            });
+        }
         if (source instanceof VariableWidthFieldVector strings
                 && !(type.getArrowType() instanceof ArrowType.Utf8 || type.equals(ColumnType.BLOB))) {
             return copyEach((from, to) -> {
                 int size = strings.getValueLength(from);
                 WorkMeter.reserveBytes(size);
-                ValueParser.parseValue(ByteBuffer.wrap(strings.get(from)), column, target, to);
+                ValueParser.parseValue(ByteBuffer.wrap(strings.get(from)), column, target, to, omissionListener);
                 WorkMeter.releaseBytes(size);
             });
         }
@@ -183,7 +217,11 @@ final class VectorAppender {
         for (FieldVector field : source.getChildrenFromFields()) {
             int index = type.findChildIndex(isMapEntry ? List.of("key", "value").get(fields.size()) : field.getName());
             fields.add(new VectorAppender(
-                    field, target.getChildrenFromFields().get(index), type.getChildType(index), dictionaries));
+                    field,
+                    target.getChildrenFromFields().get(index),
+                    type.getChildType(index),
+                    dictionaries,
+                    omissionListener));
         }
         return (start, offset, count) -> {
             ((StructVector) target).setIndexDefined(offset + count - 1);
@@ -192,12 +230,67 @@ final class VectorAppender {
         };
     }
 
+    /** Makes each field of a struct an entry of a map, unless its null stands for an absent key. */
+    private RunCopier createDictionaryCopier() {
+        StructVector entries = (StructVector) target.getChildrenFromFields().get(0);
+        List<FieldVector> fields = source.getChildrenFromFields();
+        List<VectorAppender> values = fields.stream()
+                .map(field -> createEntryAppender(field, entries, type.getChildType(0), 1))
+                .toList();
+        return copyEach((from, to) -> {
+            WorkMeter.recordWork(fields.size());
+            int[] present = IntStream.range(0, fields.size())
+                    .filter(index -> hasKey(fields.get(index), from))
+                    .toArray();
+            int entry = addList(target, to, present.length);
+            for (int index : present) {
+                entries.setIndexDefined(entry);
+                writeScalar(
+                        entries.getChildrenFromFields().get(0),
+                        entry,
+                        fields.get(index).getName().getBytes(UTF_8));
+                values.get(index).appendRange(from, entry++, 1);
+            }
+        });
+    }
+
+    private static boolean hasKey(FieldVector field, int index) {
+        return !field.isNull(index) || !field.getField().getMetadata().containsKey(ArrowTypes.ABSENT_KEY);
+    }
+
+    /** Makes each list of two elements an entry of a map. */
+    private RunCopier createPairCopier() {
+        FieldVector elements = source.getChildrenFromFields().get(0);
+        VectorAppender keys = createEntryAppender(elements, target, type, 0);
+        VectorAppender values = createEntryAppender(elements, target, type, 1);
+        return copyEach((from, to) -> {
+            int start = getElementOffset(source, from);
+            if (getElementOffset(source, from + 1) - start != 2) {
+                throw new InexactValueException(new Column("value", type), String.valueOf(source.getObject(from)));
+            }
+            ((StructVector) target).setIndexDefined(to);
+            keys.appendRange(start, to, 1);
+            values.appendRange(start + 1, to, 1);
+        });
+    }
+
+    private VectorAppender createEntryAppender(
+            FieldVector values, FieldVector entries, ColumnType entryType, int childIndex) {
+        return new VectorAppender(
+                values,
+                entries.getChildrenFromFields().get(childIndex),
+                entryType.getChildType(childIndex),
+                dictionaries,
+                omissionListener);
+    }
+
     private RunCopier createListCopier() {
         VectorAppender elements = new VectorAppender(
                 source.getChildrenFromFields().get(0),
                 target.getChildrenFromFields().get(0),
                 type.getChildType(0),
                 dictionaries,
+                omissionListener,
                 source instanceof MapVector);
         return copyEach((from, to) -> {
             int start = getElementOffset(source, from);

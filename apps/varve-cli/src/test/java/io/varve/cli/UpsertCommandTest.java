@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -90,6 +91,94 @@ class UpsertCommandTest extends TableCommandTestBase {
 
         assertThat(queryRows("SELECT total, token, big FROM t WHERE id = 5"))
                 .isEqualTo("[[5.50,'%s',5]]", new UUID(5, 5));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "jsonl|%s|%s",
+                "csv|%s[]|[%s]",
+                "parquet|%s|%s",
+                "parquet|MAP(VARCHAR, %s)|MAP {'home': %s}",
+                "arrow|STRUCT(homes %s[])|{'homes': [%s]}"
+            })
+    void refusesUpsertThatLacksAFieldWithAValue(String format, String typePattern, String valuePattern) {
+        runJson(
+                        "table",
+                        "create",
+                        database,
+                        "t",
+                        "id=BIGINT",
+                        "a=" + typePattern.formatted("STRUCT(city VARCHAR, code VARCHAR)"))
+                .assertExitCode(0);
+        Function<String, CommandResult> upsertValue = value -> {
+            Path file = directory.resolve("rows." + format);
+            runJson(
+                            "sql",
+                            database,
+                            "SELECT 1 AS id, " + valuePattern.formatted(value) + " AS a",
+                            "--format",
+                            format,
+                            "--file",
+                            file)
+                    .assertExitCode(0);
+            return runJson("import", database, "t", file, "--upsert-key=id");
+        };
+        upsertValue.apply("{'city': 'Oslo', 'code': 'A1'}").assertExitCode(0);
+
+        assertThat(upsertValue.apply("{'city': 'Lima'}").assertExitCode(1).stderr())
+                .contains("lacks field 'code' of column 'a'");
+        assertThat(queryRows("FROM t")).contains("A1");
+        upsertValue.apply("{'city': 'Lima', 'code': NULL::VARCHAR}").assertExitCode(0);
+        upsertValue.apply("{'city': 'Rome'}").assertExitCode(0);
+        assertThat(queryRows("FROM t")).contains("Rome");
+    }
+
+    @Test
+    void ordersTimesWithOffsetsAndNanoseconds() throws IOException {
+        String[] options = {"--upsert-key=id", "--order-column=updated"};
+        importRows("id,updated,n\n1,2027-01-08T12:00:00Z,1\n2,2027-01-08T11:00:00.000000002Z,2\n", options)
+                .assertExitCode(0);
+        importRows(
+                        "id,updated,n\n1,2027-01-08T12:00:00.000000001Z,3\n2,2027-01-08T13:00:00.000000001+02:00,4\n",
+                        options)
+                .assertExitCode(0);
+
+        assertThat(listTypes("t")).contains("TIMESTAMPTZ_NS");
+        assertThat(queryRows("SELECT n FROM t ORDER BY id")).isEqualTo("[[3],[2]]");
+    }
+
+    @Test
+    void refusesOrderColumnThatInferenceLeavesAsText() throws IOException {
+        String rows = "id,updated\n1,01/02/2027\n1,12/31/2026\n";
+
+        assertThat(importRows(rows, "--upsert-key=id", "--order-column=updated")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("--type updated=VARCHAR");
+        importText("u", "rows.csv", rows, "--upsert-key=id", "--order-column=updated", "--type=updated=VARCHAR")
+                .assertExitCode(0);
+        importRows(rows, "--upsert-key=id", "--order-column=updated", "--date-format=%m/%d/%Y")
+                .assertExitCode(0);
+        assertThat(queryRows("SELECT updated FROM t")).isEqualTo("[['2027-01-02']]");
+    }
+
+    @Test
+    void ordersAndSortsIntegersOf128Bits() throws IOException {
+        String large = "1" + "0".repeat(38);
+        importRows(
+                        "id,n\n1,%s\n1,5\n2,-%1$s\n2,-1\n3,18446744073709551616\n".formatted(large),
+                        "--upsert-key=id",
+                        "--order-column=n",
+                        "--type=n=HUGEINT")
+                .assertExitCode(0);
+        importRows("id,n\n4,-7\n").assertExitCode(0);
+        runJson("table", "set-sort-key", database, "t", "n").assertExitCode(0);
+        runJson("compact", database, "t").assertExitCode(0);
+
+        assertThat(queryRows("FROM t")).isEqualTo("[[4,-7],[2,-1],[3,18446744073709551616],[1,%s]]", large);
     }
 
     @Test

@@ -88,6 +88,7 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
         addCase.accept(ColumnType.TIMESTAMP, ValueKind.TIMESTAMP);
         addCase.accept(ColumnType.TIMESTAMP_WITH_TIME_ZONE, ValueKind.TIMESTAMP_WITH_OFFSET);
         addCase.accept(ColumnType.TIMESTAMP_NS, ValueKind.TIMESTAMP_NANOS);
+        addCase.accept(ColumnType.TIMESTAMPTZ_NS, ValueKind.TIMESTAMP_NANOS_WITH_OFFSET);
         addCase.accept(TIME, ValueKind.TIME);
         addCase.accept(ColumnType.BOOLEAN, ValueKind.BOOLEAN);
         return "%s ELSE %s END AS kind, trim(%s, ' -') AS digits".formatted(kind, ValueKind.TEXT, number);
@@ -137,8 +138,12 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
         if (hasOnly(ValueKind.DATE | ValueKind.TIMESTAMP | ValueKind.TIMESTAMP_NANOS)) {
             return hasAny(ValueKind.TIMESTAMP_NANOS) ? ColumnType.TIMESTAMP_NS : ColumnType.TIMESTAMP;
         }
+        if (hasOnly(ValueKind.TIMESTAMP_WITH_OFFSET | ValueKind.TIMESTAMP_NANOS_WITH_OFFSET)) {
+            return hasAny(ValueKind.TIMESTAMP_NANOS_WITH_OFFSET)
+                    ? ColumnType.TIMESTAMPTZ_NS
+                    : ColumnType.TIMESTAMP_WITH_TIME_ZONE;
+        }
         return switch (kinds & ~ValueKind.BLANK) {
-            case ValueKind.TIMESTAMP_WITH_OFFSET -> ColumnType.TIMESTAMP_WITH_TIME_ZONE;
             case ValueKind.TIME -> TIME;
             case ValueKind.BOOLEAN -> ColumnType.BOOLEAN;
             default -> ColumnType.VARCHAR;

@@ -14,6 +14,7 @@ import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.ArrowRows;
 import io.varve.table.Column;
+import io.varve.table.ColumnType;
 import io.varve.table.InexactValueException;
 import io.varve.table.TableAppender;
 import io.varve.table.TableException;
@@ -183,6 +184,7 @@ public final class Importer {
                 checkUpsertColumns(file, schema);
             }
         }
+        checkOrderColumn(schema, isDeclared);
         TableAppender appender = appenders.apply(schema);
         try {
             long completedBytes = 0;
@@ -202,6 +204,21 @@ public final class Importer {
         } catch (IOException | RuntimeException e) {
             appender.close();
             throw e;
+        }
+    }
+
+    /** Inference falls back to text for times and numbers of mixed or unknown formats, whose text has another order. */
+    private void checkOrderColumn(TableSchema schema, Predicate<String> isDeclared) {
+        String name = options.getOrderColumn();
+        if (name != null
+                && !isDeclared.test(name)
+                && schema.findColumn(name)
+                        .filter(column -> column.type().equals(ColumnType.VARCHAR))
+                        .isPresent()) {
+            throw new TableException(
+                    ("The values of the order column '%1$s' are not numbers, dates or timestamps of one format; pass --date-format,"
+                                    + " or --type %1$s=VARCHAR to compare them as text")
+                            .formatted(name));
         }
     }
 
@@ -238,6 +255,9 @@ public final class Importer {
                 if (source != null && isDeclared.test(target.name()) && ValueConverter.isNumber(target.type())) {
                     source = file.source().readAsNumbers(source);
                 }
+                if (source != null && source.type() != null) {
+                    appender.getOmittedFields().addMissingFields(target, source.type());
+                }
                 String value = formatValue(source, target, values.size());
                 if (source != null && !file.source().hasExportedType(source)) {
                     value = ValueConverter.refuseInfiniteTimes(source, value);
@@ -251,7 +271,7 @@ public final class Importer {
                 }
                 values.add(value);
             }
-            new PartitionReader(session, schema, appender::appendImmutableRows)
+            new PartitionReader(session, schema, appender.getOmittedFields(), appender::appendImmutableRows)
                     .readRows(file.source(), values, progress);
         } catch (InexactValueException e) {
             throw describeInexactValue(file, e.getColumn(), e.getValue());

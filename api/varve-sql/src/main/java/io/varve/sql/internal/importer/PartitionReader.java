@@ -2,6 +2,7 @@ package io.varve.sql.internal.importer;
 
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.sql.internal.query.SqlText;
+import io.varve.table.OmittedFields;
 import io.varve.table.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ import org.apache.arrow.vector.VectorSchemaRoot;
  * Converts a file's rows to Arrow with one query for each partition, many at a time. A single ordered result stream would use
  * about two threads (journal/tables-speed.md).
  */
-record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSchemaRoot> consumer) {
+record PartitionReader(
+        SqlSession session, TableSchema schema, OmittedFields omittedFields, Consumer<VectorSchemaRoot> consumer) {
     private static final long MAX_PARTITION_BYTES = 128 << 20;
     private static final long MAX_PENDING_BYTES = 512 << 20;
     private static final int MAX_PENDING_COUNT = Importer.THREAD_COUNT + 1;
@@ -72,7 +74,8 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
                     Partition next = partitions.get(index + pending.size());
                     String sql = "FROM (SELECT %s FROM %s) AS converted(%s)"
                             .formatted(String.join(", ", values), next.relation(), names);
-                    pending.add(CompletableFuture.supplyAsync(() -> session.queryBatch(sql, schema, next.rowCount())));
+                    pending.add(CompletableFuture.supplyAsync(
+                            () -> session.queryBatch(sql, schema, next.rowCount(), omittedFields)));
                     pendingBytes += next.sizeBytes();
                 }
                 try (VectorSchemaRoot rows = pending.remove().join()) {

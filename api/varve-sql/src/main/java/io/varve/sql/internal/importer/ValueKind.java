@@ -21,9 +21,11 @@ final class ValueKind {
     static final int TIMESTAMP = 1 << 10;
     static final int TIMESTAMP_NANOS = 1 << 11;
     static final int TIMESTAMP_WITH_OFFSET = 1 << 12;
+    static final int TIMESTAMP_NANOS_WITH_OFFSET = 1 << 13;
 
     static final int NUMERIC = INTEGER | DECIMAL | FLOATING | EXCEEDS_DOUBLE;
-    static final int TEMPORAL = DATE | TIME | TIMESTAMP | TIMESTAMP_NANOS | TIMESTAMP_WITH_OFFSET;
+    static final int TEMPORAL =
+            DATE | TIME | TIMESTAMP | TIMESTAMP_NANOS | TIMESTAMP_WITH_OFFSET | TIMESTAMP_NANOS_WITH_OFFSET;
 
     private ValueKind() {}
 }

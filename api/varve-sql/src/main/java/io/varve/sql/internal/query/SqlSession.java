@@ -8,6 +8,7 @@ import io.varve.sql.internal.TemporaryDirectory;
 import io.varve.table.ArrowRows;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
+import io.varve.table.OmittedFields;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import java.io.Closeable;
@@ -250,6 +251,11 @@ public final class SqlSession implements AutoCloseable {
 
     /** Returns the result as {@code schema}. It must have {@code rowCount} rows, and the caller closes it. Thread-safe. */
     public VectorSchemaRoot queryBatch(String sql, TableSchema schema, long rowCount) {
+        return queryBatch(sql, schema, rowCount, new OmittedFields());
+    }
+
+    /** Also adds the struct fields that a text of the result lacks to {@code omittedFields}. */
+    public VectorSchemaRoot queryBatch(String sql, TableSchema schema, long rowCount, OmittedFields omittedFields) {
         try (DuckDBConnection duplicate = connection.duplicate();
                 Statement statement = duplicate.createStatement();
                 ArrowReader batches = exportBatches(statement.executeQuery(sql), rowCount)) {
@@ -257,7 +263,7 @@ public final class SqlSession implements AutoCloseable {
             if (!batches.loadNextBatch() || rows.getRowCount() != rowCount) {
                 throw new IOException("The result has %s rows; expected %s".formatted(rows.getRowCount(), rowCount));
             }
-            return ArrowRows.convertRows(rows, batches, schema, allocator);
+            return ArrowRows.convertRows(rows, batches, schema, allocator, omittedFields);
         } catch (SQLException | IOException e) {
             reproduceError(sql);
             throw translateError(e);
