@@ -223,6 +223,7 @@ public final class NodeCommand implements Callable<Integer> {
             commandLine.getOut().println(READY_PREFIX + server.getAddress());
             commandLine.getOut().flush();
             TakeoverWarmUp.startInBackground();
+            DirectMemoryWatchdog.startThread(DirectMemoryWatchdog.CHECK_INTERVAL);
             stopped.await();
         } catch (IllegalArgumentException e) {
             throw new ParameterException(commandLine, e.getMessage(), e);

@@ -1,5 +1,6 @@
 package io.varve.server;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.base.Throwables;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
@@ -24,8 +25,21 @@ public final class Startup {
 
     static SystemEnvironment newEnvironment(String name) {
         HeapLimits.checkHeap(HeapLimits.MIN_HEAP_BYTES);
+        loadZstd();
         int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         return new SystemEnvironment(name, threadCount, threadCount);
+    }
+
+    /** The JVM never repeats a failed class initializer, so a failure at the first use of zstd would last until a restart. */
+    private static void loadZstd() {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new IllegalStateException(
+                    "Cannot load the native library of zstd. The directory java.io.tmpdir=%s must be writable, have free space and not be mounted noexec: %s"
+                            .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()),
+                    e);
+        }
     }
 
     /** Outlasts a brief store outage, and still reports a misconfigured store within seconds. */
