@@ -29,7 +29,9 @@ public final class StoreProbe {
      */
     public static CompletableFuture<Void> verifyConditions(
             ObjectStore store, String keyPrefix, RandomGenerator random) {
-        String baseKey = keyPrefix + HexFormat.of().toHexDigits(random.nextLong());
+        // On a versioned bucket, the listing of a shared directory would scan all delete markers in it.
+        String directory = keyPrefix + HexFormat.of().toHexDigits(random.nextLong()) + "/";
+        String baseKey = directory + "key";
         List<String> keys = new ArrayList<>();
         List<CompletableFuture<?>> steps = new ArrayList<>();
         List<String> sequenceKeys = new ArrayList<>();
@@ -43,7 +45,6 @@ public final class StoreProbe {
             sequences.add(verifySequence(store, partitionKeys.get(0)));
         }
         steps.addAll(sequences);
-        String directory = keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1);
         steps.add(CompletableFuture.allOf(sequences.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(ignored -> verifyListing(store, directory, null, new HashSet<>(sequenceKeys))));
         CompletableFuture<Void> deletion = awaitAll(steps).thenCompose(ignored -> deleteKeys(store, keys));

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreProbeTest {
     /** Runs the probe and checks that it completes on the calling thread and leaves no key. */
@@ -77,12 +80,54 @@ class StoreProbeTest {
                 .hasMessageContainingAll("quoted ETag in If-Match", "proxy");
     }
 
+    /** A versioned bucket scans the delete markers of all keys that were ever under a listed prefix. */
+    @Test
+    void listsNoDirectoryOfAnotherProcess() {
+        List<String> listedPrefixes = new ArrayList<>();
+
+        assertThat(runProbe(recordListings(listedPrefixes))).isCompleted();
+
+        assertThat(listedPrefixes)
+                .filteredOn(prefix -> !prefix.isEmpty())
+                .singleElement()
+                .asString()
+                .matches("probe/[0-9a-f]{16}/");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The comparison of the servers lists the markers of all processes",
+            withExceptions = AssertionError.class)
+    void partitionedStoreListsNoDirectoryOfAnotherProcess() {
+        List<String> listedPrefixes = new CopyOnWriteArrayList<>();
+        try (ObjectStore store =
+                new PartitionedObjectStore(List.of(recordListings(listedPrefixes), recordListings(listedPrefixes)))) {
+            store.putIfAbsent("key", ByteBuffer.allocate(1)).join();
+        }
+
+        assertThat(listedPrefixes).doesNotContain("probe/");
+    }
+
+    private static ObjectStore recordListings(List<String> listedPrefixes) {
+        return new ForwardingObjectStore(new MemoryObjectStore()) {
+            @Override
+            public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+                listedPrefixes.add(prefix);
+                return super.list(prefix, continuation);
+            }
+        };
+    }
+
     @Test
     void findsItsKeysOnALaterPage() {
-        ObjectStore store = new MemoryObjectStore();
-        for (int index = 0; index < 2500; index++) {
-            store.putIfAbsent("probe/0" + index, ByteBuffer.allocate(1)).join();
-        }
+        ObjectStore store = new DefectiveStore() {
+            @Override
+            public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+                return continuation == null
+                        ? CompletableFuture.completedFuture(new ListPage(List.of(), prefix))
+                        : memory.list(prefix, continuation);
+            }
+        };
         assertThat(StoreProbe.verifyConditions(store, "probe/", new Random(1))).isCompleted();
     }
 
