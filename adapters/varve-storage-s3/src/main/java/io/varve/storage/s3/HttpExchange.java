@@ -79,7 +79,14 @@ final class HttpExchange {
     }
 
     void failRequest(String message, @Nullable Throwable cause) {
-        reply.completeExceptionally(
-                new StorageException(url + ": " + message + (cause == null ? "" : ": " + cause.getMessage()), cause));
+        StringBuilder description = new StringBuilder(url + ": " + message);
+        // The TLS engine names the reason for a refused certificate only in a cause.
+        for (Throwable next = cause; next != null; next = next.getCause()) {
+            String detail = next.getMessage();
+            if (detail != null && description.indexOf(detail) < 0) {
+                description.append(": ").append(detail);
+            }
+        }
+        reply.completeExceptionally(new StorageException(description.toString(), cause));
     }
 }

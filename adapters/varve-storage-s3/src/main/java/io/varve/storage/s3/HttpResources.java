@@ -12,21 +12,23 @@ import java.util.concurrent.Executors;
  * {@link HttpTransport} stops the threads of all. See journal/full-load.md.
  *
  * @param connectionLimit for the small puts to one server, for the large ones, and for all other requests, so that no backlog delays the others
+ * @param isAmazon whether the store URI names no endpoint
  */
-record HttpResources(EventLoopGroup eventLoops, ExecutorService workers, int connectionLimit) {
+record HttpResources(EventLoopGroup eventLoops, ExecutorService workers, int connectionLimit, boolean isAmazon) {
     private static final int MAX_THREAD_COUNT = 4;
     private static final int MAX_ACTIVE_CONNECTIONS = 1024;
 
     /** Keeps a burst to one of many servers parallel. */
     private static final int MIN_CONNECTIONS_PER_SERVER = 16;
 
-    static HttpResources create(int serverCount) {
+    static HttpResources create(int serverCount, boolean isAmazon) {
         return new HttpResources(
                 new MultiThreadIoEventLoopGroup(
                         Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
                         new DefaultThreadFactory("varve-s3", true),
                         NioIoHandler.newFactory()),
                 Executors.newFixedThreadPool(MAX_THREAD_COUNT, new DefaultThreadFactory("varve-s3-worker", true)),
-                Math.max(MIN_CONNECTIONS_PER_SERVER, MAX_ACTIVE_CONNECTIONS / serverCount));
+                Math.max(MIN_CONNECTIONS_PER_SERVER, MAX_ACTIVE_CONNECTIONS / serverCount),
+                isAmazon);
     }
 }

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.varve.storage.RequestContext;
 import io.varve.storage.internal.HttpsProxy;
 import io.varve.storage.internal.ProgressTimeout;
@@ -69,7 +70,7 @@ final class HttpTransport implements AutoCloseable {
         this.url = url;
         this.port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
         this.requestTimeout = requestTimeout;
-        this.sslContext = secure ? createSslContext() : null;
+        this.sslContext = secure ? createSslContext(resources.isAmazon()) : null;
         this.proxy = HttpsProxy.findProxy(url).orElse(null);
         this.eventLoops = resources.eventLoops();
         this.workers = resources.workers();
@@ -79,9 +80,11 @@ final class HttpTransport implements AutoCloseable {
         eventLoops.forEach(eventLoop -> pools.add(new ConnectionPool((SingleThreadEventLoop) eventLoop)));
     }
 
-    private static SslContext createSslContext() {
+    /** Netty's default, BoringSSL, is faster than the JDK, but refuses the Ed25519 and P-521 certificates that other servers may have. */
+    private static SslContext createSslContext(boolean isAmazon) {
         try {
             return SslContextBuilder.forClient()
+                    .sslProvider(isAmazon ? null : SslProvider.JDK)
                     .endpointIdentificationAlgorithm("HTTPS")
                     .build();
         } catch (SSLException e) {

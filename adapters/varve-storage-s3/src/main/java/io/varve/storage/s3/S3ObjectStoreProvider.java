@@ -42,7 +42,8 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
 
     private static ObjectStore open(S3Location location, CredentialCache credentials, Duration requestTimeout) {
         List<BucketEndpoint> endpoints = BucketEndpoint.resolveEndpoints(location);
-        HttpResources resources = HttpResources.create(endpoints.size());
+        HttpResources resources =
+                HttpResources.create(endpoints.size(), location.endpoints().isEmpty());
         List<S3ObjectStore> partitions = endpoints.stream()
                 .map(endpoint -> new S3ObjectStore(
                         location, new BucketClient(location, endpoint, resources, credentials, requestTimeout)))

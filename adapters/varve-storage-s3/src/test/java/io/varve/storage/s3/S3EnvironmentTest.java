@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Credentials and trust stores are process-wide, so each case reads one key in a child JVM. */
 class S3EnvironmentTest {
@@ -121,14 +123,30 @@ class S3EnvironmentTest {
         }
     }
 
+    @Tag("slow")
+    @ParameterizedTest
+    @CsvSource({"Ed25519,255", "EC,521"})
+    void acceptsTheKeyTypesOfTheJdk(String algorithm, int keySize) throws Exception {
+        try (ScriptedServer tlsServer = startTlsServer(algorithm, keySize)) {
+            assertThat(readKey(tlsServer.getStoreUri("https://127.0.0.1"), KEYS, getTrustOptions()))
+                    .contains("Optional.empty");
+        }
+    }
+
     private ScriptedServer startTlsServer() throws Exception {
+        return startTlsServer("EC", 256);
+    }
+
+    private ScriptedServer startTlsServer(String algorithm, int keySize) throws Exception {
         Path keyStore = home.resolve("server.p12");
         runTool(
                 "keytool",
                 List.of(
                         "-genkeypair",
                         "-keyalg",
-                        "EC",
+                        algorithm,
+                        "-keysize",
+                        Integer.toString(keySize),
                         "-dname",
                         "CN=test",
                         "-ext",
