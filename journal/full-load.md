@@ -10,6 +10,7 @@ Release 0.3.0 had tried the load once, on 44 machines after a ramp of 10 s. It a
 2. **The full load.** Do 300 hosts carry 40,000 commits/s of 64 KiB on 12,000 shared databases with default options, and where does the time go?
 3. **The full load again,** after each set of fixes. Does it hold for five minutes, and with a leader preempted every 10 s? The ramp from few leaders to a hundred, 2,400 clients on every leader and dozens of store servers occur only at this size.
 4. **Three runs of the release.** Do both targets hold in each of three fully verified runs? What do a tenth of the nodes that freeze and die at once, and a partition of a tenth of the hosts, cost the others? One run each had answered only the first part, and a smaller cluster has neither the fan-in nor the gossip of 300 hosts.
+5. **One slow server.** Does release 0.5.0 still collapse when one store server is slow, and does it recover?
 
 ## The machines
 
@@ -227,6 +228,33 @@ This is its first window. The limits are counted as for run 2.
 | Total | 67.0 | 271.5 |
 
 The obstacles of run 2 remain. The first one is now stability, though: a hundred leaders depend on single keys for their roots, packs and uploads, and several mechanisms can mistake a slow part of the store for a faulty node.
+
+## One slow server
+
+These runs of release 0.5.0 had 60 hosts and 15 servers. That is a fifth of the full load, with each machine's full share and all 2,400 clients. The machines have 4 cores, and their hypervisors withheld about 14% of the CPU time. One run takes about 40 core-hours.
+
+```sh
+bin/varve bench machine --machines machines.txt --index INDEX --link-mbit 1600 --dir run --node-argument=--insecure \
+    --rate 8000 --databases 2400 --shards 51 --clients-per-worker 40 --warmup 60s --duration 20s --fault-window 270s
+```
+
+Each fault lasted 80 s on one simulator, which normally receives 70 MB/s. Each row is one run, and all were verified without a violation.
+
+| Run | Fault | Failed, uncertain commits; failed reads | p99 | Afterwards |
+|---|---|---|---|---|
+| 1 | 70% of its CPU time is taken | None | 189 ms; 149 without a fault | |
+| 2 | 80% is taken, and its link is limited to 150 Mbit/s | **131,448, 69,966; 2,619** | Failures | It received 125 to 300 MB/s, and the cluster **had not recovered after 170 s** |
+| 3 | Only that limit | 481, 291; 0 | **33 s** | It received 430 MB/s for 35 s, and the cluster recovered after about 45 s |
+
+Run 2 had its fault in seconds 30 to 116. That machine also lost 20 to 60% of its CPU time to its hypervisor after the fault, and six hosts were cut off for 10 s, 110 s after it.
+In run 1, a tenth of the nodes were also paused and killed: no commit failed, and the slowest took 3.2 s.
+
+- In run 2's fault window, the slow server received 126 MB/s, and only 49 MB/s were complete writes. In run 3 it completed 47% more pack bytes than its peers.
+- Run 2's commits failed by the thousand from second 80. The first eviction came in second 136.
+- In second 126, two nodes measured their links at 2 and 3 MB/s. Evacuations began within a second, and the leaders grew from 22 to 45 within six.
+- Seconds 30 to 290 had 17 evictions and 77 failed takeovers. For 66 of those, the root and the revision record were on healthy servers. Shard 21 had no leader for 112 s after its seal.
+
+So the extra bytes sustain the failure, and evictions only worsen it. Release 0.6.0 [no longer sends them](store-attempts.md). These runs have not been repeated with it.
 
 ## Other runs on one machine
 

@@ -5,6 +5,7 @@ import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -18,6 +19,11 @@ record LimitedReadStore(ObjectStore store, ConcurrencyLimiter limiter) implement
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
         return limiter.submit(() -> store.get(key, range));
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
+        return limiter.submit(() -> store.get(key, range, context));
     }
 
     @Override

@@ -105,6 +105,9 @@ class NodeServerTest {
         AtomicInteger pendingCount = new AtomicInteger();
         AtomicInteger maxPendingCount = new AtomicInteger();
         ObjectStore slowStore = Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
+            if (method.getReturnType() != CompletableFuture.class) {
+                return method.invoke(store, arguments);
+            }
             maxPendingCount.accumulateAndGet(pendingCount.incrementAndGet(), Math::max);
             return ((CompletableFuture<?>) method.invoke(store, arguments))
                     .whenCompleteAsync(
@@ -131,9 +134,10 @@ class NodeServerTest {
         AtomicInteger requestCount = new AtomicInteger();
         ObjectStore recovering = Reflection.newProxy(
                 ObjectStore.class,
-                (proxy, method, arguments) -> requestCount.incrementAndGet() <= 5
-                        ? CompletableFuture.failedFuture(new StorageException("Outage", null))
-                        : method.invoke(store, arguments));
+                (proxy, method, arguments) ->
+                        method.getReturnType() == CompletableFuture.class && requestCount.incrementAndGet() <= 5
+                                ? CompletableFuture.failedFuture(new StorageException("Outage", null))
+                                : method.invoke(store, arguments));
 
         try (StoreReader reader = StoreReader.open(recovering);
                 VarveClient client = VarveClient.connect(reader)) {

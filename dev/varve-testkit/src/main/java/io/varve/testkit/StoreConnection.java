@@ -3,11 +3,13 @@ package io.varve.testkit;
 import io.varve.protocol.runtime.Futures;
 import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
+import io.varve.storage.CancellableStore;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectBody;
-import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectSummary;
+import io.varve.storage.RequestContext;
+import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -26,7 +28,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One process's connection to a {@link VirtualStore}, with hooks that count, delay, hold or misreport its requests. */
-public final class StoreConnection implements ObjectStore {
+public final class StoreConnection implements CancellableStore {
     private record HeldRequest(String description, Runnable sender) {}
 
     public final StoreUsage usage = new StoreUsage();
@@ -92,9 +94,17 @@ public final class StoreConnection implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range, RequestContext context) {
         usage.readCount++;
-        return store.readObject(this, key, range).thenApply(stored -> {
+        CompletableFuture<Optional<StoredObject>> reply = store.readObject(this, key, range)
+                .thenCompose(stored -> store.transferBody(
+                        this,
+                        key,
+                        range,
+                        stored.map(object -> object.bytes().remaining()).orElse(0),
+                        context,
+                        () -> CompletableFuture.completedFuture(stored)));
+        return failOnCancellation(reply, context).thenApply(stored -> {
             stored.ifPresent(object -> readObserver.accept(key, object));
             stored.ifPresent(object -> usage.recordReadBytes(key, object.bytes().remaining()));
             return stored;
@@ -113,14 +123,32 @@ public final class StoreConnection implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ObjectBody body, RequestContext context) {
+        ByteBuffer bytes = body.toByteBuffer();
         usage.recordWrite(key, bytes.remaining());
-        return store.writeObject(
+        CompletableFuture<WriteResult> reply = store.transferBody(
                 this,
                 key,
-                bytes,
-                true,
-                () -> store.getObjects().putIfAbsent(key, bytes).thenApply(replyMapper));
+                null,
+                bytes.remaining(),
+                context,
+                () -> store.writeObject(
+                        this,
+                        key,
+                        bytes,
+                        true,
+                        () -> store.getObjects().putIfAbsent(key, bytes).thenApply(replyMapper)));
+        return failOnCancellation(reply, context)
+                .exceptionally(error ->
+                        StorageException.wrapFailure("Write of " + key, error).toWriteResult());
+    }
+
+    /** A request that has reached the store still takes effect. */
+    private <T> CompletableFuture<T> failOnCancellation(CompletableFuture<T> reply, RequestContext context) {
+        CompletableFuture<T> result = reply.copy();
+        context.addCancellationListener(() -> process.execute(
+                () -> result.completeExceptionally(new StorageException("the request was cancelled", null))));
+        return result;
     }
 
     @Override
@@ -141,6 +169,16 @@ public final class StoreConnection implements ObjectStore {
     @Override
     public CompletableFuture<DeleteResult> delete(List<String> keys) {
         return store.deleteObjects(this, keys);
+    }
+
+    @Override
+    public int getServerCount() {
+        return store.getVisibleServerCount();
+    }
+
+    @Override
+    public int getServerIndex(String key) {
+        return store.getVisibleServerIndex(key);
     }
 
     @Override

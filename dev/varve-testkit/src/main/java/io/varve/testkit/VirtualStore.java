@@ -9,6 +9,7 @@ import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
@@ -49,6 +50,8 @@ public final class VirtualStore {
     private final Multiset<String> unansweredWrites = HashMultiset.create();
     private final FaultRules<StoreRequest, FaultKind> faults;
     private Observer observer = new Observer() {};
+    private List<VirtualServer> servers = List.of();
+    private boolean hidesServers;
 
     public VirtualStore(VirtualEnvironment environment, Trace trace, ToLongFunction<StoreRequest> latencyNanos) {
         this.environment = environment;
@@ -64,6 +67,47 @@ public final class VirtualStore {
 
     public void setObserver(Observer newObserver) {
         observer = newObserver;
+    }
+
+    /**
+     * Divides the keys among {@code newServers}, whose bandwidth all bodies then need. If {@code isHidden}, the connections report one
+     * server, like Amazon S3. Call it before any process uses the store.
+     */
+    public void setServers(List<VirtualServer> newServers, boolean isHidden) {
+        servers = List.copyOf(newServers);
+        hidesServers = isHidden;
+    }
+
+    public VirtualServer getServer(String key) {
+        return servers.get(selectServer(key));
+    }
+
+    private int selectServer(String key) {
+        return (int) ((Integer.toUnsignedLong(key.hashCode() * 0x9E3779B9) * servers.size()) >>> Integer.SIZE);
+    }
+
+    int getVisibleServerCount() {
+        return hidesServers ? 1 : Math.max(1, servers.size());
+    }
+
+    int getVisibleServerIndex(String key) {
+        return hidesServers ? 0 : selectServer(key);
+    }
+
+    /** Calls {@code next} in the process of {@code connection} once the server of {@code key} has transferred {@code size} bytes. */
+    <T> CompletableFuture<T> transferBody(
+            StoreConnection connection,
+            String key,
+            @Nullable ByteRange readRange,
+            int size,
+            RequestContext context,
+            Supplier<CompletableFuture<T>> next) {
+        return servers.isEmpty()
+                ? next.get()
+                : getServer(key)
+                        .transferBody(key + " " + readRange, size, readRange == null, context)
+                        .whenCompleteAsync((ignored, error) -> {}, connection.getProcess())
+                        .thenCompose(ignored -> next.get());
     }
 
     /** Returns the objects, without latency or faults. */

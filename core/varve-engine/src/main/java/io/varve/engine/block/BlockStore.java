@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.SlotCopies;
 import io.varve.engine.store.ObjectFormat;
-import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.ByteStrings;
@@ -28,10 +27,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /** Uploads and reads block bytes. Any node may do both for any shard. Thread-safe. */
 public final class BlockStore {
     private static final long UPLOAD_TIMEOUT_SECONDS = 20;
+
+    private static final int UPLOAD_NAME_COUNT = 4;
 
     /** Releasing or checking one block reads the index entry of its object, which lists all of them. */
     private static final int MAX_BLOCKS_PER_OBJECT = 1000;
@@ -189,11 +191,7 @@ public final class BlockStore {
 
     private CompletableFuture<UploadedObject> writeObject(
             int shard, long generation, String namePrefix, List<ByteString> blocks, Priority priority) {
-        byte[] randomBytes = new byte[16];
-        store.getEnvironment().getRandom().nextBytes(randomBytes);
-        String name = namePrefix + HexFormat.of().formatHex(randomBytes);
-        UploadedObject.Builder uploaded =
-                UploadedObject.newBuilder().setGeneration(generation).setObject(name);
+        UploadedObject.Builder uploaded = UploadedObject.newBuilder().setGeneration(generation);
         int bodyChecksum = 0;
         for (ByteString block : blocks) {
             int checksum = ObjectFormat.computeChecksum(block);
@@ -201,15 +199,24 @@ public final class BlockStore {
             bodyChecksum = Checksums.combineChecksums(bodyChecksum, checksum, block.size());
         }
         ObjectBody body = ObjectBody.of(ByteStrings.listBuffers(blocks), bodyChecksum, () -> {});
-        String key = ShardLayout.getObjectKey(shard, name);
-        ObjectBody object = store.getFormat().encodeBody(key, ObjectType.DATA, body, ByteString.EMPTY);
-        CompletableFuture<Optional<String>> write = store.createObject(key, object, priority);
+        // The hedges of other writes stay on their key, and leave no garbage.
+        int nameCount = priority != Priority.BACKGROUND && StoreClient.isLarge(body) ? UPLOAD_NAME_COUNT : 1;
+        List<String> names = Stream.generate(() -> {
+                    byte[] randomBytes = new byte[16];
+                    store.getEnvironment().getRandom().nextBytes(randomBytes);
+                    return namePrefix + HexFormat.of().formatHex(randomBytes);
+                })
+                .limit(nameCount)
+                .toList();
+        UploadKeys keys = new UploadKeys(store.getFormat(), shard, names);
+        String key = keys.getKeys().get(0);
+        CompletableFuture<Optional<String>> write = store.createAnyObject(keys, body, priority);
         store.limitWriteDuration(write, key, Duration.ofSeconds(UPLOAD_TIMEOUT_SECONDS));
         return write.thenApply(token -> {
             if (token.isEmpty()) {
                 throw new StorageException("Upload of '" + key + "' found other content under its key", null);
             }
-            return uploaded.build();
+            return uploaded.setObject(keys.getConfirmedName()).build();
         });
     }
 }

@@ -2,6 +2,7 @@ package io.varve.engine.flow;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.varve.protocol.runtime.HeapLimits;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -15,7 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class ChunkPool {
     public static final int CHUNK_BYTES = 32 << 10;
 
-    private static final int MAX_FREE_CHUNK_COUNT = 4096;
+    /** An eighth of a small heap, whose size also limits direct memory. */
+    private static final int MAX_FREE_CHUNK_COUNT = HeapLimits.scaleToHeap(128 << 20) / CHUNK_BYTES;
 
     /** The nodes of a process share these. */
     private static final Queue<ByteBuffer> FREE_BUFFERS = new ArrayBlockingQueue<>(MAX_FREE_CHUNK_COUNT);

@@ -8,8 +8,6 @@ import java.util.function.LongSupplier;
  * where a hedge only lengthens the queue. Thread-safe.
  */
 final class CongestionDetector {
-    private static final int MIN_WRITE_BYTES = 16 << 10;
-
     /** With the time for each byte, this is about twelve times the usual latency of S3. */
     private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -73,6 +71,6 @@ final class CongestionDetector {
     }
 
     private static boolean isLargeWrite(HedgePolicy.RequestClass request) {
-        return request.isWrite() && request.byteCount() >= MIN_WRITE_BYTES;
+        return request.isWrite() && request.isLarge();
     }
 }

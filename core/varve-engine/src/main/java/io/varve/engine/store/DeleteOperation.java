@@ -15,7 +15,7 @@ final class DeleteOperation extends StoreOperation<Integer> {
 
     @Override
     void sendAttempt() {
-        awaitReply(client.getStore().delete(remainingKeys), result -> {
+        submitAttempt(null, context -> client.getStore().delete(remainingKeys), (result, startNanos) -> {
             remainingKeys = remainingKeys.stream()
                     .filter(result.failures()::containsKey)
                     .toList();

@@ -235,5 +235,12 @@ public final class HedgePolicy {
     /** The properties of a request that decide its expected latency and its hedging. */
     record RequestClass(boolean isWrite, int byteCount, Priority priority) {
         static final RequestClass SMALL_READ = new RequestClass(false, 0, Priority.FOREGROUND);
+
+        /** From this size, a request's bytes cost more than the request itself. */
+        static final int MIN_LARGE_BYTES = 16 << 10;
+
+        boolean isLarge() {
+            return byteCount >= MIN_LARGE_BYTES;
+        }
     }
 }

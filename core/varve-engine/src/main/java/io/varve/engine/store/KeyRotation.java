@@ -12,15 +12,16 @@ final class KeyRotation {
     /** On a faster store, scheduling noise would use up the keys. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-    /** On a saturated link, small writes overtake a larger one. Those must therefore add up to its size, at first. */
-    private static final int MIN_LARGE_BYTES = 16 << 10;
-
-    /** After this many intervals any write suffices, because all callers may be waiting for this one. */
+    /**
+     * On a saturated link, small writes overtake a large one, so they must add up to its size. After this many intervals any write
+     * suffices, if all callers may be waiting for this one.
+     */
     private static final int LARGE_INTERVAL_COUNT = 8;
 
     private final StoreOperation<?> operation;
     private final Runnable rotation;
     private Cancellable timer = () -> {};
+    private long keyStartNanos;
 
     /** {@code rotation} starts an attempt on a further key, if there is one. */
     KeyRotation(StoreOperation<?> operation, Runnable rotation) {
@@ -30,6 +31,7 @@ final class KeyRotation {
 
     /** Records the first attempt on a key. It gets two intervals, and only the second counts, because earlier writes end in the first. */
     void recordNewKey() {
+        keyStartNanos = operation.client.getEnvironment().nanoTime();
         schedule(() -> {
             long initialBytes = operation.client.getHedgePolicy().getPromptWriteBytes();
             schedule(() -> checkProgress(initialBytes, 2));
@@ -41,9 +43,13 @@ final class KeyRotation {
     }
 
     private void checkProgress(long initialBytes, int intervalCount) {
-        int byteCount = operation.requestClass.byteCount();
+        boolean acceptsAnyWrite = !operation.requestClass.isLarge()
+                || (operation.blocksOtherWrites() && intervalCount >= LARGE_INTERVAL_COUNT);
         long promptBytes = operation.client.getHedgePolicy().getPromptWriteBytes() - initialBytes;
-        if (promptBytes >= (byteCount < MIN_LARGE_BYTES || intervalCount >= LARGE_INTERVAL_COUNT ? 1 : byteCount)
+        // When the whole store slows down, so does what counts as prompt.
+        boolean isOverdue = operation.client.getEnvironment().nanoTime() - keyStartNanos >= getIntervalNanos();
+        if (isOverdue
+                && promptBytes >= (acceptsAnyWrite ? 1 : operation.requestClass.byteCount())
                 && operation.hasUnansweredAttempt()
                 && !operation.isDone()) {
             rotation.run();
@@ -52,11 +58,15 @@ final class KeyRotation {
         }
     }
 
+    private long getIntervalNanos() {
+        return Math.max(
+                MIN_INTERVAL_NANOS, operation.client.getHedgePolicy().getPromptLatencyNanos(operation.requestClass));
+    }
+
     private void schedule(Runnable task) {
         timer.cancel();
         if (!operation.isDone() && !operation.client.isClosed()) {
-            long intervalNanos = operation.client.getHedgePolicy().getPromptLatencyNanos(operation.requestClass);
-            timer = operation.client.getEventLoop().schedule(Math.max(MIN_INTERVAL_NANOS, intervalNanos), task);
+            timer = operation.client.getEventLoop().schedule(getIntervalNanos(), task);
         }
     }
 }

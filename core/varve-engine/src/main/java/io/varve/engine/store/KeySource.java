@@ -1,5 +1,6 @@
 package io.varve.engine.store;
 
+import io.varve.storage.ObjectBody;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,4 +16,17 @@ public interface KeySource {
 
     /** Is called before the first attempt on each key, in the order of the keys. */
     default void recordUse() {}
+
+    /** Returns the object for {@code key}, which takes over one reference to the {@code body} of the write. */
+    default ObjectBody encodeObject(String key, ObjectBody body) {
+        return body;
+    }
+
+    /** Is called with the key that holds the object, just before the write succeeds. */
+    default void recordConfirmation(String key) {}
+
+    /** Returns whether the process may have no other large write until this one ends, as with a segment of the log. */
+    default boolean blocksOtherWrites() {
+        return true;
+    }
 }

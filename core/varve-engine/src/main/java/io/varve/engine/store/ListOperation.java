@@ -16,7 +16,10 @@ final class ListOperation extends StoreOperation<ListPage> {
 
     @Override
     void sendAttempt() {
-        awaitReply(client.getStore().list(prefix, continuation), this::completeOperation);
+        submitAttempt(
+                null,
+                context -> client.getStore().list(prefix, continuation),
+                (page, startNanos) -> completeOperation(page));
     }
 
     @Override

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Every future completes on its event loop, and cancelling a write's future stops further attempts.
  */
 public final class StoreClient implements AutoCloseable {
-    /** Far below the connections of an adapter, so that the log never waits for one behind packs and index files. */
-    private static final int MAX_BACKGROUND_REQUEST_COUNT = 128;
+    private static final long TRANSFER_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A walk reads hundreds of segments at once, and learns the size of each only from its first read. */
     private static final int MAX_LARGE_FOOTER_BYTES_IN_FLIGHT = HeapLimits.scaleToHeap(32 << 20);
@@ -43,7 +44,7 @@ public final class StoreClient implements AutoCloseable {
     private final EventLoop eventLoop;
     private final HedgePolicy hedgePolicy;
     private final RetryPacer retryPacer;
-    private final ConcurrencyLimiter backgroundLimiter;
+    private final AttemptLimiter attemptLimiter;
     private final ConcurrencyLimiter footerLimiter;
     private final RangeReadQueue rangeReadQueue;
     private final DeletePacer deletePacer;
@@ -98,11 +99,9 @@ public final class StoreClient implements AutoCloseable {
                         environment::nanoTime, environment.getProcessorCount(), environment.getThreadPressure())
                 : shared.hedgePolicy;
         this.retryPacer = shared == null ? new RetryPacer(environment, eventLoop) : shared.retryPacer;
-        this.backgroundLimiter = shared == null
-                ? new ConcurrencyLimiter(MAX_BACKGROUND_REQUEST_COUNT, eventLoop)
-                : shared.backgroundLimiter;
+        this.attemptLimiter = shared == null ? new AttemptLimiter(store) : shared.attemptLimiter;
         this.rangeReadQueue = shared == null
-                ? new RangeReadQueue(MAX_BACKGROUND_REQUEST_COUNT / 2, eventLoop)
+                ? new RangeReadQueue(AttemptLimiter.MAX_BACKGROUND_ATTEMPT_COUNT / 2, eventLoop)
                 : shared.rangeReadQueue;
         this.footerLimiter = shared == null
                 ? new ConcurrencyLimiter(MAX_LARGE_FOOTER_BYTES_IN_FLIGHT, eventLoop)
@@ -181,6 +180,11 @@ public final class StoreClient implements AutoCloseable {
         return createAnyObject(() -> List.of(key), body, priority);
     }
 
+    /** Returns whether a write of {@code body} is never repeated on a key that has not answered. */
+    public static boolean isLarge(ObjectBody body) {
+        return body.getSize() >= HedgePolicy.RequestClass.MIN_LARGE_BYTES;
+    }
+
     /** Like {@link #createObject}, but hedges go to further {@code keys}. The result is that of one key, and says nothing about the others. */
     public CompletableFuture<Optional<String>> createAnyObject(KeySource keys, ObjectBody body, Priority priority) {
         return new WriteOperation(this, keys, null, body, priority).startWrite();
@@ -195,16 +199,27 @@ public final class StoreClient implements AutoCloseable {
         return new WriteOperation(this, () -> List.of(key), token, ObjectBody.of(bytes), priority).startWrite();
     }
 
-    /** Fails {@code write} with {@link StorageException} after {@code timeout}, which stops further attempts. It may still be applied. */
+    /**
+     * Fails {@code write} with {@link StorageException} after {@code timeout}, which stops further attempts. It may still be applied. A
+     * large body that is being sent at that time may finish first, because the caller would send it again.
+     */
     public void limitWriteDuration(CompletableFuture<?> write, String key, Duration timeout) {
-        Cancellable timer = eventLoop.schedule(timeout.toNanos(), () -> {
-            StorageException cause = writeFailures.findCause();
-            write.completeExceptionally(new StorageException(
-                    "The write of '" + key + "' was not confirmed in " + timeout.toSeconds() + " s"
-                            + (cause == null ? "" : ": " + cause.getMessage()),
-                    cause));
-        });
+        Cancellable timer = eventLoop.schedule(
+                timeout.toNanos(), () -> failAfterTransfers(write, StoreOperation.trackTransfers(write), key, timeout));
         write.whenComplete((result, error) -> timer.cancel());
+    }
+
+    private void failAfterTransfers(
+            CompletableFuture<?> write, BooleanSupplier hasTransfers, String key, Duration timeout) {
+        if (!write.isDone() && hasTransfers.getAsBoolean()) {
+            eventLoop.schedule(TRANSFER_CHECK_NANOS, () -> failAfterTransfers(write, hasTransfers, key, timeout));
+            return;
+        }
+        StorageException cause = writeFailures.findCause();
+        write.completeExceptionally(new StorageException(
+                "The write of '" + key + "' was not confirmed in " + timeout.toSeconds() + " s"
+                        + (cause == null ? "" : ": " + cause.getMessage()),
+                cause));
     }
 
     /** Lists {@code prefix}. Each page is passed to {@code consumer} after the future for the previous one completes. */
@@ -302,8 +317,8 @@ public final class StoreClient implements AutoCloseable {
         return rangeReadQueue;
     }
 
-    ConcurrencyLimiter getBackgroundLimiter() {
-        return backgroundLimiter;
+    AttemptLimiter getAttemptLimiter() {
+        return attemptLimiter;
     }
 
     public StoreClock getStoreClock() {

@@ -3,35 +3,56 @@ package io.varve.engine.store;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.ThreadPressure;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import io.varve.storage.WriteResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One logical store operation, made of as many hedged and retried attempts as it needs. Runs on an event loop. */
+/**
+ * One logical store operation, made of as many hedged and retried attempts as it needs. It decides when to start one, and its
+ * {@link AttemptGroup} owns them. Runs on an event loop.
+ */
 abstract class StoreOperation<T> {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long CONGESTION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_BACKOFF_DOUBLINGS = 8;
     private static final int MAX_OUTSTANDING_ATTEMPTS = 6;
+
+    /** Only the budgeted hedges of the log and a {@link KeyRotation} exceed it, so a stall at most doubles the bytes in flight. */
+    private static final int MAX_LARGE_ATTEMPTS = 2;
+
     private static final int MAX_ERROR_COUNT = 5;
     /** With the backoff, this many attempts span about 7 seconds. */
     private static final int MAX_THROTTLED_COUNT = 14;
 
     final StoreClient client;
     final HedgePolicy.RequestClass requestClass;
-    private final CompletableFuture<T> result = new CompletableFuture<>();
+    final AttemptGroup attempts;
+    private final CompletableFuture<T> result;
 
-    /** Completes with the first failure. Later attempts hold no permit, so failing keys cannot block other operations. */
-    private final CompletableFuture<Void> firstFailure = new CompletableFuture<>();
+    private static final class Result<T> extends CompletableFuture<T> {
+        final AttemptGroup attempts;
+
+        Result(AttemptGroup attempts) {
+            this.attempts = attempts;
+        }
+    }
 
     private Cancellable timer = () -> {};
     private int attemptCount;
+    private int stallCount;
     private int failureCount;
     private int throttledCount;
     private long lastAttemptNanos;
+
+    /** No timer runs meanwhile, because nothing could overtake the attempt. */
+    private boolean isWaitingForPermit;
 
     /** When the reply that is being handled arrived. Its wait for the event loop is not the store's latency. */
     private long replyNanos;
@@ -41,10 +62,40 @@ abstract class StoreOperation<T> {
     StoreOperation(StoreClient client, HedgePolicy.RequestClass requestClass) {
         this.client = client;
         this.requestClass = requestClass;
+        attempts = new AttemptGroup(client, requestClass);
+        result = new Result<>(attempts);
     }
 
-    /** Starts one attempt, which ends in {@link #completeOperation} or {@link #failAttempt}. */
+    /** Like {@link AttemptGroup#trackTransfers}, if {@code future} is the result of an operation. */
+    static BooleanSupplier trackTransfers(CompletableFuture<?> future) {
+        return future instanceof Result<?> operationResult ? operationResult.attempts.trackTransfers() : () -> false;
+    }
+
+    /** Passes one attempt to {@link #submitAttempt}. It ends in {@link #completeOperation} or {@link #failAttempt}. */
     abstract void sendAttempt();
+
+    /** Returns whether a key can take one more attempt. */
+    boolean hasAvailableKey() {
+        return true;
+    }
+
+    /** Returns whether an attempt is moving bytes, from which a repeat would only take bandwidth. */
+    boolean isMakingProgress() {
+        return false;
+    }
+
+    /** See {@link KeySource#blocksOtherWrites}. */
+    boolean blocksOtherWrites() {
+        return false;
+    }
+
+    /** Is called for a stalled operation that has its limit of attempts. */
+    void resolveStall() {}
+
+    /** Returns the size of what an attempt keeps in memory after the operation has ended. */
+    long getRetainedBytes() {
+        return requestClass.byteCount();
+    }
 
     /** Returns whether so many attempts have failed that the operation fails. */
     boolean hasExhaustedAttempts() {
@@ -57,19 +108,48 @@ abstract class StoreOperation<T> {
     }
 
     final CompletableFuture<T> start() {
-        if (requestClass.priority() == Priority.BACKGROUND) {
-            client.getBackgroundLimiter().submit(() -> {
-                client.getEventLoop().execute(this::startAttempt);
-                return CompletableFuture.anyOf(firstFailure, result);
-            });
-        } else {
-            client.getEventLoop().execute(this::startAttempt);
-        }
+        result.whenComplete((value, error) -> attempts.abandonAttempts(getRetainedBytes()));
+        client.getEventLoop().execute(this::startAttempt);
         return result;
+    }
+
+    /**
+     * Sends {@code request} when its server has a permit. {@code handler} gets the reply and the time of sending, unless the attempt is
+     * cancelled. {@code key} is null for a request to all servers.
+     */
+    final <R> void submitAttempt(
+            @Nullable String key, Function<RequestContext, CompletableFuture<R>> request, ObjLongConsumer<R> handler) {
+        attempts.submitAttempt(key, failureCount > 0, context -> {
+            failIfClosed();
+            if (result.isDone()) {
+                return CompletableFuture.allOf();
+            }
+            long startNanos = client.getEnvironment().nanoTime();
+            CompletableFuture<R> reply = sendRequest(request, context);
+            awaitReply(reply, value -> handler.accept(value, startNanos), context::isCancelled);
+            if (isWaitingForPermit) {
+                isWaitingForPermit = false;
+                scheduleHedge();
+            }
+            return reply;
+        });
+    }
+
+    private static <R> CompletableFuture<R> sendRequest(
+            Function<RequestContext, CompletableFuture<R>> request, RequestContext context) {
+        try {
+            return request.apply(context);
+        } catch (RuntimeException | Error e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** Passes the reply to {@code handler} on the event loop. A failed reply or handler fails the attempt. */
     final <R> void awaitReply(CompletableFuture<R> reply, Consumer<R> handler) {
+        awaitReply(reply, handler, () -> false);
+    }
+
+    private <R> void awaitReply(CompletableFuture<R> reply, Consumer<R> handler, BooleanSupplier isCancelled) {
         reply.thenCompose(value -> {
                     long arrivalNanos = client.getEnvironment().nanoTime();
                     return CompletableFuture.runAsync(
@@ -80,12 +160,18 @@ abstract class StoreOperation<T> {
                                         .recordWait(
                                                 ThreadPressure.Source.STORE,
                                                 client.getEnvironment().nanoTime() - arrivalNanos);
-                                handler.accept(value);
+                                if (!isCancelled.getAsBoolean()) {
+                                    handler.accept(value);
+                                }
                             },
                             client.getEventLoop());
                 })
                 .exceptionally(error -> {
-                    client.getEventLoop().execute(() -> failAttempt(Futures.unwrapCause(error)));
+                    client.getEventLoop().execute(() -> {
+                        if (!isCancelled.getAsBoolean()) {
+                            failAttempt(Futures.unwrapCause(error));
+                        }
+                    });
                     return null;
                 });
     }
@@ -105,7 +191,11 @@ abstract class StoreOperation<T> {
     }
 
     final boolean hasUnansweredAttempt() {
-        return attemptCount > failureCount;
+        return countUnansweredAttempts() > 0;
+    }
+
+    private int countUnansweredAttempts() {
+        return attemptCount - failureCount - attempts.getReplacedCount();
     }
 
     final boolean isDone() {
@@ -122,7 +212,6 @@ abstract class StoreOperation<T> {
 
     final void failAttempt(Throwable error) {
         failureCount++;
-        firstFailure.complete(null);
         if (error instanceof StorageException exception) {
             storageError = exception;
             if (exception.getFailureReason() == WriteResult.Reason.THROTTLED) {
@@ -130,7 +219,7 @@ abstract class StoreOperation<T> {
                 client.getSpeculationBudget().recordThrottling(requestClass);
             }
         }
-        if (result.isDone() || failureCount < attemptCount) {
+        if (result.isDone() || hasUnansweredAttempt()) {
             return;
         }
         if (hasExhaustedAttempts()) {
@@ -156,10 +245,14 @@ abstract class StoreOperation<T> {
         startAttempt();
     }
 
-    final void startAttempt() {
+    private void failIfClosed() {
         if (client.isClosed()) {
             result.completeExceptionally(new StorageException("The store client is closed", null));
         }
+    }
+
+    final void startAttempt() {
+        failIfClosed();
         if (result.isDone()) {
             return;
         }
@@ -169,7 +262,9 @@ abstract class StoreOperation<T> {
             setTimer(CONGESTION_CHECK_NANOS, this::startAttempt);
             return;
         }
-        if ((attemptCount - failureCount < MAX_OUTSTANDING_ATTEMPTS || hasUnusedKey()) && !hasExhaustedAttempts()) {
+        if ((countUnansweredAttempts() < MAX_OUTSTANDING_ATTEMPTS || hasUnusedKey())
+                && hasAvailableKey()
+                && !hasExhaustedAttempts()) {
             attemptCount++;
             lastAttemptNanos = nowNanos;
             try {
@@ -178,6 +273,13 @@ abstract class StoreOperation<T> {
                 client.getEventLoop().execute(() -> failAttempt(e));
             }
         }
+        isWaitingForPermit = !hasUnusedKey() && attempts.isWaitingForPermit();
+        if (!isWaitingForPermit) {
+            scheduleHedge();
+        }
+    }
+
+    private void scheduleHedge() {
         if (!isHedged()) {
             return;
         }
@@ -191,7 +293,9 @@ abstract class StoreOperation<T> {
 
     /** Starts one more attempt if the hedge budget allows it. */
     final boolean tryStartHedge() {
-        boolean isAllowed = client.getHedgePolicy().tryAcquireHedge(requestClass, isNextAttemptOverlappingWrite());
+        boolean isAllowed = (attemptCount < requestClass.priority().copyCount || !isMakingProgress())
+                && hasCapacity(blocksOtherWrites() ? Integer.MAX_VALUE : MAX_LARGE_ATTEMPTS)
+                && client.getHedgePolicy().tryAcquireHedge(requestClass, isNextAttemptOverlappingWrite());
         if (isAllowed) {
             startAttempt();
         }
@@ -200,8 +304,40 @@ abstract class StoreOperation<T> {
 
     private void startHedge() {
         if (!tryStartHedge()) {
-            setTimer(client.getHedgePolicy().getStallTimeoutNanos(requestClass, attemptCount), this::startAttempt);
+            scheduleStallCheck();
         }
+    }
+
+    private boolean hasCapacity(int maxLargeAttemptCount) {
+        return !isWaitingForPermit
+                && hasAvailableKey()
+                && (!requestClass.isLarge() || countUnansweredAttempts() < maxLargeAttemptCount);
+    }
+
+    private void scheduleStallCheck() {
+        setTimer(
+                client.getHedgePolicy().getStallTimeoutNanos(requestClass, attemptCount + stallCount),
+                this::checkStall);
+    }
+
+    /** Repeats a stalled attempt even without credit. */
+    private void checkStall() {
+        failIfClosed();
+        if (result.isDone()) {
+            return;
+        }
+        attempts.markSlowTransfers();
+        if (!isMakingProgress()) {
+            if (!hasCapacity(MAX_LARGE_ATTEMPTS)) {
+                resolveStall();
+            }
+            if (hasCapacity(MAX_LARGE_ATTEMPTS)) {
+                startAttempt();
+                return;
+            }
+            stallCount++;
+        }
+        scheduleStallCheck();
     }
 
     private void setTimer(long delayNanos, Runnable task) {

@@ -1,10 +1,13 @@
 package io.varve.engine.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectBody;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectSummary;
+import io.varve.storage.RequestContext;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settles a conditional write (R1): it re-sends identical bytes until the store confirms them or a read shows whose
  * object the key holds. The result is the version token of these bytes, or empty for another writer's object. Given
- * several keys, it spreads its attempts over them, and the first key to be settled decides.
+ * several keys, it spreads its attempts over them, and the first key to be settled decides. A large body has at most one
+ * unanswered attempt on each key, because a second would share the bandwidth of the same server.
  */
 final class WriteOperation extends StoreOperation<Optional<String>> {
     /** Objects that compete for one key have footers that differ within this many bytes of the end. */
@@ -31,9 +35,9 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     private final KeySource keySource;
     private final List<String> keys;
     private final @Nullable String expectedToken;
-    private final ObjectBody body;
-    /** A copy, because a read can return after the body is released. */
-    private final ByteBuffer suffix;
+
+    /** Null after the operation has ended, because a read that hangs keeps this object in memory. */
+    private volatile @Nullable ObjectBody body;
 
     private final long creationNanos;
 
@@ -44,6 +48,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     private final KeyRotation rotation = new KeyRotation(this, this::rotateKey);
     private @Nullable CompletableFuture<Iterator<String>> overflowKeys;
     private int roundCount;
+    private CompletableFuture<?> stallRead = CompletableFuture.allOf();
 
     WriteOperation(
             StoreClient client,
@@ -56,14 +61,16 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         this.keys = new ArrayList<>(keySource.getKeys());
         this.expectedToken = expectedToken;
         this.body = body;
-        this.suffix = body.copySuffix(COMPARED_SUFFIX_BYTES);
         this.creationNanos = client.getEnvironment().nanoTime();
     }
 
     /** The operation holds one reference to the body, and each unanswered attempt holds another. */
     CompletableFuture<Optional<String>> startWrite() {
         CompletableFuture<Optional<String>> result = start();
-        result.whenComplete((token, error) -> body.release());
+        result.whenComplete((token, error) -> {
+            requireNonNull(body).release();
+            body = null;
+        });
         return result;
     }
 
@@ -77,9 +84,30 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
                 rotation.recordNewKey();
             }
         }
-        long startNanos = client.getEnvironment().nanoTime();
-        findLeastBusyTarget().sendWrite(startNanos);
-        readBack.recordAttempt(startNanos);
+        findLeastBusyTarget().submitWrite();
+    }
+
+    @Override
+    boolean hasAvailableKey() {
+        return !requestClass.isLarge() || !isNextAttemptOverlappingWrite();
+    }
+
+    @Override
+    boolean isMakingProgress() {
+        return attempts.isSending();
+    }
+
+    @Override
+    boolean blocksOtherWrites() {
+        return keySource.blocksOtherWrites();
+    }
+
+    /** If only the reply is lost, a read settles the write without sending its body again. */
+    @Override
+    void resolveStall() {
+        if (stallRead.isDone()) {
+            stallRead = confirmByRead();
+        }
     }
 
     @Override
@@ -108,17 +136,6 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         });
     }
 
-    private void completeWrite(Optional<String> token) {
-        rotation.cancel();
-        completeOperation(token);
-    }
-
-    /** A copy of a large body would only take bandwidth from the attempt that it repeats. */
-    @Override
-    boolean isHedged() {
-        return requestClass.priority() != Priority.BACKGROUND || body.getSize() < 16 << 10;
-    }
-
     @Override
     boolean hasExhaustedAttempts() {
         return false;
@@ -136,50 +153,76 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         // Only seals compete for an object with several keys, and they are smaller. Other competitors can have its
         // size.
         boolean usesHead = keys.size() > 1 && !client.getHedgePolicy().lacksChecksums();
+        List<Target> sentTargets =
+                targets.stream().filter(target -> target.signature != null).toList();
         // Under pressure, a round reads one key in turn.
-        List<Target> readTargets = client.getSpeculationBudget().getShare(requestClass) < 1
-                ? List.of(targets.get(roundCount++ % targets.size()))
-                : targets;
+        List<Target> readTargets =
+                !sentTargets.isEmpty() && client.getSpeculationBudget().getShare(requestClass) < 1
+                        ? List.of(sentTargets.get(roundCount++ % sentTargets.size()))
+                        : sentTargets;
         return Futures.collectResults(readTargets.stream()
                         .map(target -> usesHead ? target.confirmByHead() : target.confirmBySuffix())
                         .toList())
                 .thenApply(results -> results.contains(true));
     }
 
+    /** Identifies an object after its body is released. Only an object with several keys has a {@code checksum}. */
+    private record Signature(int size, int checksum, ByteBuffer suffix) {}
+
     private final class Target {
         private final String key;
         private int sentCount;
         private int unansweredCount;
+        private @Nullable Signature signature;
         private @Nullable StoredObject previousWinner;
 
         Target(String key) {
             this.key = key;
         }
 
-        void sendWrite(long startNanos) {
+        void submitWrite() {
             sentCount++;
-            client.getWriteFailures().recordAttempt(startNanos);
             boolean isOverlapping = unansweredCount++ > 0;
-            awaitReply(putBody(), reply -> handleReply(reply, startNanos, isOverlapping));
+            submitAttempt(key, this::putBody, (reply, startNanos) -> handleReply(reply, startNanos, isOverlapping));
         }
 
-        private CompletableFuture<WriteResult> putBody() {
+        private CompletableFuture<WriteResult> putBody(RequestContext context) {
             // Another thread can cancel the operation at any time.
-            if (!body.tryRetain()) {
+            ObjectBody content = body;
+            if (content == null || !content.tryRetain()) {
                 return CompletableFuture.failedFuture(new CancellationException());
             }
+            ObjectBody object = keySource.encodeObject(key, content);
+            if (signature == null) {
+                signature = new Signature(
+                        object.getSize(),
+                        keys.size() > 1 ? object.getChecksum() : 0,
+                        object.copySuffix(COMPARED_SUFFIX_BYTES));
+            }
+            long startNanos = client.getEnvironment().nanoTime();
+            client.getWriteFailures().recordAttempt(startNanos);
             ObjectStore store = client.getStore();
             CompletableFuture<WriteResult> reply;
             try {
                 reply = expectedToken == null
-                        ? store.putIfAbsent(key, body)
-                        : store.compareAndSwap(key, expectedToken, body.toByteBuffer());
-            } catch (RuntimeException e) {
-                body.release();
+                        ? store.putIfAbsent(key, object, context)
+                        : store.compareAndSwap(key, expectedToken, object.toByteBuffer());
+            } catch (RuntimeException | Error e) {
+                object.release();
+                unansweredCount--;
                 throw e;
             }
-            reply.whenComplete((result, error) -> body.release());
+            reply.whenComplete((result, error) -> object.release());
+            readBack.recordAttempt(startNanos);
             return reply;
+        }
+
+        private void completeWrite(String token) {
+            rotation.cancel();
+            if (!isDone()) {
+                keySource.recordConfirmation(key);
+            }
+            completeOperation(Optional.of(token));
         }
 
         /** The size tells the object from a seal, and the checksum from a gateway's error page. */
@@ -196,9 +239,10 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
                                     client.getHedgePolicy().recordMissingChecksum();
                                     return confirmBySuffix();
                                 }
-                                if (winner.size() == body.getSize()
-                                        && winner.checksum().getAsInt() == body.getChecksum()) {
-                                    completeWrite(Optional.of(winner.token()));
+                                Signature own = requireNonNull(signature);
+                                if (winner.size() == own.size()
+                                        && winner.checksum().getAsInt() == own.checksum()) {
+                                    completeWrite(winner.token());
                                 }
                                 return CompletableFuture.completedFuture(true);
                             },
@@ -210,7 +254,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
                     .thenApplyAsync(
                             stored -> {
                                 Optional<StoredObject> winner = stored.filter(this::isWinner);
-                                winner.filter(this::isOwn).ifPresent(own -> completeWrite(Optional.of(own.token())));
+                                winner.filter(this::isOwn).ifPresent(own -> completeWrite(own.token()));
                                 return winner.isPresent();
                             },
                             client.getEventLoop());
@@ -242,7 +286,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
                                         timeMillis,
                                         startNanos,
                                         client.getEnvironment().nanoTime()));
-                completeWrite(Optional.of(applied.token()));
+                completeWrite(applied.token());
             } else {
                 readWinner();
             }
@@ -263,7 +307,8 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         }
 
         private boolean isOwn(StoredObject winner) {
-            return winner.objectSize() == body.getSize() && winner.bytes().equals(suffix);
+            Signature own = requireNonNull(signature);
+            return winner.objectSize() == own.size() && winner.bytes().equals(own.suffix());
         }
 
         private void compareWinner(Optional<StoredObject> stored) {
@@ -272,8 +317,8 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
             }
             StoredObject winner = stored.get();
             if (isOwn(winner)) {
-                completeOperation(Optional.of(winner.token()));
-            } else if (winner.objectSize() != body.getSize() || winner.equals(previousWinner)) {
+                completeWrite(winner.token());
+            } else if (winner.objectSize() != requireNonNull(signature).size() || winner.equals(previousWinner)) {
                 completeOperation(Optional.empty());
             } else {
                 // A read that was damaged in transit must not cost a leader its epoch.
