@@ -25,7 +25,8 @@ async def drop_by_name(job: Job) -> CommitResult:
     if head.failure.HasField("unfinished_restore_id"):
         drop = DropDatabase(unfinished_restore_id=head.failure.unfinished_restore_id)
         return await job.run_mutation(Request(drop_database=drop))
-    drop = DropDatabase(observed_version=_ABSENT_VERSION if head.HasField("failure") else head.snapshot.version)
+    version = _ABSENT_VERSION if head.HasField("failure") else head.snapshot.version
+    drop = DropDatabase(observed_version=version, observed_import_id=head.snapshot.import_id)
     try:
         return await job.run_mutation(Request(drop_database=drop))
     except VersionConflictError:

@@ -12,16 +12,18 @@ class CreateDatabase(_message.Message):
     def __init__(self) -> None: ...
 
 class DropDatabase(_message.Message):
-    __slots__ = ("force", "max_horizon", "observed_version", "unfinished_restore_id")
+    __slots__ = ("force", "max_horizon", "observed_version", "unfinished_restore_id", "observed_import_id")
     FORCE_FIELD_NUMBER: _ClassVar[int]
     MAX_HORIZON_FIELD_NUMBER: _ClassVar[int]
     OBSERVED_VERSION_FIELD_NUMBER: _ClassVar[int]
     UNFINISHED_RESTORE_ID_FIELD_NUMBER: _ClassVar[int]
+    OBSERVED_IMPORT_ID_FIELD_NUMBER: _ClassVar[int]
     force: bool
     max_horizon: int
     observed_version: int
     unfinished_restore_id: int
-    def __init__(self, force: bool = ..., max_horizon: _Optional[int] = ..., observed_version: _Optional[int] = ..., unfinished_restore_id: _Optional[int] = ...) -> None: ...
+    observed_import_id: int
+    def __init__(self, force: bool = ..., max_horizon: _Optional[int] = ..., observed_version: _Optional[int] = ..., unfinished_restore_id: _Optional[int] = ..., observed_import_id: _Optional[int] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ("changes", "expected_version", "tables_unchanged", "message", "offsets", "transaction", "batch_count", "max_restore_version")

@@ -118,18 +118,20 @@ class Watch(_message.Message):
     def __init__(self, after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class ExpireVersions(_message.Message):
-    __slots__ = ("before_version", "kept_version_count", "min_age_ms", "max_horizon", "observed_version")
+    __slots__ = ("before_version", "kept_version_count", "min_age_ms", "max_horizon", "observed_version", "observed_import_id")
     BEFORE_VERSION_FIELD_NUMBER: _ClassVar[int]
     KEPT_VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
     MIN_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     MAX_HORIZON_FIELD_NUMBER: _ClassVar[int]
     OBSERVED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    OBSERVED_IMPORT_ID_FIELD_NUMBER: _ClassVar[int]
     before_version: int
     kept_version_count: int
     min_age_ms: int
     max_horizon: int
     observed_version: int
-    def __init__(self, before_version: _Optional[int] = ..., kept_version_count: _Optional[int] = ..., min_age_ms: _Optional[int] = ..., max_horizon: _Optional[int] = ..., observed_version: _Optional[int] = ...) -> None: ...
+    observed_import_id: int
+    def __init__(self, before_version: _Optional[int] = ..., kept_version_count: _Optional[int] = ..., min_age_ms: _Optional[int] = ..., max_horizon: _Optional[int] = ..., observed_version: _Optional[int] = ..., observed_import_id: _Optional[int] = ...) -> None: ...
 
 class EstimateRelease(_message.Message):
     __slots__ = ("before_version", "drop", "continuation", "expiry")
@@ -144,7 +146,7 @@ class EstimateRelease(_message.Message):
     def __init__(self, before_version: _Optional[int] = ..., drop: bool = ..., continuation: _Optional[bytes] = ..., expiry: _Optional[_Union[ExpireVersions, _Mapping]] = ...) -> None: ...
 
 class ReleaseEstimatePage(_message.Message):
-    __slots__ = ("horizon", "version_count", "tagged_version_count", "block_count", "stored_bytes", "continuation", "observed_version")
+    __slots__ = ("horizon", "version_count", "tagged_version_count", "block_count", "stored_bytes", "continuation", "observed_version", "import_id")
     HORIZON_FIELD_NUMBER: _ClassVar[int]
     VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
     TAGGED_VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -152,6 +154,7 @@ class ReleaseEstimatePage(_message.Message):
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     CONTINUATION_FIELD_NUMBER: _ClassVar[int]
     OBSERVED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    IMPORT_ID_FIELD_NUMBER: _ClassVar[int]
     horizon: int
     version_count: int
     tagged_version_count: int
@@ -159,7 +162,8 @@ class ReleaseEstimatePage(_message.Message):
     stored_bytes: int
     continuation: bytes
     observed_version: int
-    def __init__(self, horizon: _Optional[int] = ..., version_count: _Optional[int] = ..., tagged_version_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., continuation: _Optional[bytes] = ..., observed_version: _Optional[int] = ...) -> None: ...
+    import_id: int
+    def __init__(self, horizon: _Optional[int] = ..., version_count: _Optional[int] = ..., tagged_version_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., continuation: _Optional[bytes] = ..., observed_version: _Optional[int] = ..., import_id: _Optional[int] = ...) -> None: ...
 
 class GetErasure(_message.Message):
     __slots__ = ("with_retained", "expedited_position")

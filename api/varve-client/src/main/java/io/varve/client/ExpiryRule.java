@@ -43,9 +43,16 @@ public final class ExpiryRule {
         return new ExpiryRule(message.toBuilder().setObservedVersion(Database.checkVersion(observedVersion)));
     }
 
+    /** Like {@link #withObservedVersion(long)}, and also accepted if a move has repeated that version. See {@link ReleaseEstimate#importId}. */
+    public ExpiryRule withObservedVersion(long observedVersion, long importId) {
+        return new ExpiryRule(
+                withObservedVersion(observedVersion).message.toBuilder().setObservedImportId(importId));
+    }
+
     /** Returns a rule that selects no more than {@code estimate} counted, whatever has been committed since. */
     public ExpiryRule limitTo(ReleaseEstimate estimate) {
-        ExpireVersions.Builder limited = message.toBuilder().setMaxHorizon(estimate.horizon());
+        ExpireVersions.Builder limited =
+                message.toBuilder().setMaxHorizon(estimate.horizon()).setObservedImportId(estimate.importId());
         estimate.observedVersion().ifPresent(limited::setObservedVersion);
         return new ExpiryRule(limited);
     }

@@ -179,7 +179,9 @@ public final class Job {
 
     /** Drops the job's database, or throws {@link VersionConflictException} if it has a version that {@code estimate} did not count. */
     public CommitResult dropDatabase(boolean isForced, ReleaseEstimate estimate) {
-        DropDatabase.Builder drop = VarveClient.newDrop(isForced).setMaxHorizon(estimate.horizon());
+        DropDatabase.Builder drop = VarveClient.newDrop(isForced)
+                .setMaxHorizon(estimate.horizon())
+                .setObservedImportId(estimate.importId());
         estimate.observedVersion().ifPresent(drop::setObservedVersion);
         return VarveClient.startDrop(database, "", drop).awaitResult();
     }

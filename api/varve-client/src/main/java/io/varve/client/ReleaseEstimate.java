@@ -11,6 +11,7 @@ import java.util.OptionalLong;
  * @param taggedVersionCount the tagged versions below {@code horizon}. An expiry keeps them, and they prevent a drop
  * @param storedBytes the compressed size of the {@code blockCount} blocks that no remaining version would contain
  * @param observedVersion the latest version that the estimate saw. It is empty for an unfinished restore from a backup
+ * @param importId identifies the database's last restore or update from a backup, and is zero without one
  */
 public record ReleaseEstimate(
         long horizon,
@@ -18,7 +19,19 @@ public record ReleaseEstimate(
         long taggedVersionCount,
         long blockCount,
         long storedBytes,
-        OptionalLong observedVersion) {
+        OptionalLong observedVersion,
+        long importId) {
+    /** Creates an estimate without an import id. */
+    public ReleaseEstimate(
+            long horizon,
+            long versionCount,
+            long taggedVersionCount,
+            long blockCount,
+            long storedBytes,
+            OptionalLong observedVersion) {
+        this(horizon, versionCount, taggedVersionCount, blockCount, storedBytes, observedVersion, 0);
+    }
+
     /** Creates an estimate without an observed version. */
     public ReleaseEstimate(
             long horizon, long versionCount, long taggedVersionCount, long blockCount, long storedBytes) {
@@ -33,6 +46,7 @@ public record ReleaseEstimate(
                 first.getTaggedVersionCount(),
                 pages.stream().mapToLong(ReleaseEstimatePage::getBlockCount).sum(),
                 pages.stream().mapToLong(ReleaseEstimatePage::getStoredBytes).sum(),
-                first.hasObservedVersion() ? OptionalLong.of(first.getObservedVersion()) : OptionalLong.empty());
+                first.hasObservedVersion() ? OptionalLong.of(first.getObservedVersion()) : OptionalLong.empty(),
+                first.getImportId());
     }
 }

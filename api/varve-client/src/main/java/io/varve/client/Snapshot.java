@@ -73,6 +73,11 @@ public final class Snapshot {
         return descriptor.getRestoreVersion();
     }
 
+    /** Returns the {@linkplain ReleaseEstimate#importId import id}, if this snapshot was read as the latest one. */
+    public long getImportId() {
+        return descriptor.getImportId();
+    }
+
     /** Returns false only if no block has a {@linkplain BlockInfo#getMarkedRows marked row}. The snapshot must have been read as the latest one. */
     public boolean mayHaveMarkedRows() {
         return descriptor.getHasDeletionVectors();

@@ -37,7 +37,7 @@ import picocli.CommandLine.Parameters;
                 "Removes old versions permanently and frees their blocks. The latest version, tagged versions and those that open transactions can read remain. If any version expires, it also rewrites the blocks that hold rows which upserts replaced, in a new version.")
 public final class ExpireCommand extends MutationCommand {
     /** The latest version, and the number of its blocks with marked rows. */
-    private record MarkSurvey(long version, long blockCount) {}
+    private record MarkSurvey(long version, long importId, long blockCount) {}
 
     @Parameters(paramLabel = "DB", description = "The database.")
     private String databaseName = "";
@@ -96,8 +96,8 @@ public final class ExpireCommand extends MutationCommand {
         boolean isReplay = !isDryRun() && job.beginRun().isPresent();
         Optional<MarkSurvey> survey = isReplay ? Optional.empty() : surveyMarks();
         ExpiryRule rule = Optional.ofNullable(observedVersion)
-                .or(() -> survey.map(MarkSurvey::version))
                 .map(createRule()::withObservedVersion)
+                .or(() -> survey.map(seen -> createRule().withObservedVersion(seen.version(), seen.importId())))
                 .orElseGet(this::createRule);
         if (survey.isPresent() && survey.get().blockCount() > 0) {
             ReleaseEstimate estimate = database.estimateExpiry(rule);
@@ -133,7 +133,8 @@ public final class ExpireCommand extends MutationCommand {
                     // This expires nothing, but is refused whenever the real expiry would be, as without the
                     // permission.
                     getPlainDatabase()
-                            .expireVersions(ExpiryRule.beforeVersion(0).withObservedVersion(survey.version()));
+                            .expireVersions(ExpiryRule.beforeVersion(0)
+                                    .withObservedVersion(survey.version(), survey.importId()));
                     getInvocation().recordEffect();
                     long version = removeMarkedRows().orElse(survey.version());
                     // A prompt has not shown the versions that others have committed since.
@@ -168,15 +169,16 @@ public final class ExpireCommand extends MutationCommand {
                 estimate.taggedVersionCount() + taggedCount,
                 estimate.blockCount(),
                 estimate.storedBytes(),
-                estimate.observedVersion());
+                estimate.observedVersion(),
+                estimate.importId());
     }
 
     /** Returns nothing if the latest version cannot be read. The expiry then reports its own failure, or may remove the cause. */
     private Optional<MarkSurvey> surveyMarks() {
         try {
             return Optional.of(getPlainDatabase()
-                    .readLatestVersion(
-                            snapshot -> new MarkSurvey(snapshot.getVersion(), MarkedRows.countMarkedBlocks(snapshot))));
+                    .readLatestVersion(snapshot -> new MarkSurvey(
+                            snapshot.getVersion(), snapshot.getImportId(), MarkedRows.countMarkedBlocks(snapshot))));
         } catch (UnavailableException e) {
             throw e;
         } catch (VarveException | TableException e) {

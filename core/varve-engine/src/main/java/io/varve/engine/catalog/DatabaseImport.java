@@ -203,6 +203,7 @@ public final class DatabaseImport {
         PendingImport pending = database.getPendingImport();
         long unlistedBareTimeMillis = getUnlistedBareTimeMillis(database.build());
         recordImport(decision, database.setDropped(false).clearPendingImport());
+        database.setVersionReuse(Removals.classifyFullCopy(pending, database.getVersion()));
         database.setUsage(Usage.importUsage(database.build(), pending));
         if (pending.hasDroppedEntry()) {
             KeyEntries.completeImport(decision, name, pending.getImportId());

@@ -7,6 +7,7 @@ import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.PendingUpdate;
+import io.varve.engine.format.PolicyEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
@@ -91,6 +92,11 @@ public final class DatabaseUpdate {
                                 .formatted(version, name));
             }
         }
+        DatabaseEntry source = RestorePages.parseDatabase(page);
+        if (page.getSourceDatabase().isEmpty()) {
+            checkHorizon(
+                    decision, name, stored, source, content.getSourcePolicy().getPolicy());
+        }
         PreparedCommits.undoIfPresent(decision, name, stored);
         Databases.putDatabase(
                 decision,
@@ -99,9 +105,26 @@ public final class DatabaseUpdate {
                         .setAwaitsFinalVersion(page.getSourceDatabase().isEmpty())
                         .setPendingUpdate(PendingUpdate.newBuilder()
                                 .setUpdateId(decision.getLogPosition())
-                                .setSource(RestorePages.parseDatabase(page))
+                                .setSource(source.toBuilder()
+                                        .setVersionReuse(Removals.classifyUpdate(stored, source.getVersion())))
                                 .setSourcePolicy(content.getSourcePolicy())));
         return decision.getLogPosition();
+    }
+
+    /** Refuses a copy that has expired a version which its source keeps. The source's {@code policy} may be a pass behind the copy's. */
+    private static void checkHorizon(
+            Decision decision, String name, DatabaseEntry stored, DatabaseEntry source, PolicyEntry policy) {
+        long horizon = Retention.getHorizon(stored);
+        if (horizon <= Retention.getHorizon(source)) {
+            return;
+        }
+        long ageMillis = decision.getWallTime().getMinMillis()
+                - Versions.readHeader(decision.getView(), name, horizon).getCommitTimeMs();
+        if (!policy.hasRetentionMs() || ageMillis < policy.getRetentionMs()) {
+            throw RestorePlans.newFullCopyRefusal(
+                    "The backup retains the versions %d to %d, which have expired in database '%s'"
+                            .formatted(Retention.getHorizon(source), horizon - 1, name));
+        }
     }
 
     /** Returns false, without an effect, if an earlier attempt has added only some of the page's blocks. */

@@ -103,7 +103,7 @@ public final class Databases {
             return DatabaseImport.abandonImport(decision, name, stored);
         }
         DatabaseEntry database = getDatabase(decision.getView(), name);
-        Removals.checkObservedVersion(name, database, drop.getObservedVersion());
+        Removals.checkObservedVersion(name, database, drop.getObservedVersion(), drop.getObservedImportId());
         return database;
     }
 

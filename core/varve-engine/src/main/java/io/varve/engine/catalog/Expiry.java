@@ -70,7 +70,7 @@ public final class Expiry {
         DatabaseEntry before = Databases.getDatabase(view, name);
         ExpireVersions.Builder rule = estimate.getExpiry().toBuilder();
         if (!rule.hasObservedVersion()) {
-            rule.setObservedVersion(before.getVersion());
+            rule.setObservedVersion(before.getVersion()).setObservedImportId(before.getImportPosition());
         }
         long beforeVersion = estimate.hasExpiry()
                 ? resolveRule(view, query.getWallTime(), request, rule.build())
@@ -94,6 +94,7 @@ public final class Expiry {
         ReleaseEstimatePage.Builder page = ReleaseEstimatePage.newBuilder()
                 .setHorizon(horizon)
                 .setObservedVersion(rule.getObservedVersion())
+                .setImportId(before.getImportPosition())
                 .setVersionCount(new Retention(view, name, before).countVersions() - remaining.countVersions())
                 .setTaggedVersionCount(remaining.getVersionsBelowHorizon().size())
                 .setBlockCount(locations.size())
@@ -106,7 +107,8 @@ public final class Expiry {
     /** Returns the lowest version that {@code rule} keeps. */
     private static long resolveRule(IndexView view, @Nullable WallTime now, Request request, ExpireVersions rule) {
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
-        Removals.checkObservedVersion(request.getDatabase(), database, rule.getObservedVersion());
+        Removals.checkObservedVersion(
+                request.getDatabase(), database, rule.getObservedVersion(), rule.getObservedImportId());
         long beforeVersion = switch (rule.getRuleCase()) {
             case BEFORE_VERSION, RULE_NOT_SET -> rule.getBeforeVersion();
             case KEPT_VERSION_COUNT -> rule.getObservedVersion() - rule.getKeptVersionCount() + 1;

@@ -57,7 +57,9 @@ public record RetentionPass(int shard, long startMillis, long endMillis, boolean
             }
             DatabaseEntry database = Databases.DATABASES.parseValue(cursor.getValue());
             PolicyEntry policy = Policies.resolvePolicy(view, name);
+            // The source may have lengthened its retention since the last update. Each update brings its horizon.
             if (!database.getDropped()
+                    && !database.getAwaitsFinalVersion()
                     && !database.hasPendingUpdate()
                     && Retention.getHorizon(database) < database.getVersion()
                     && isDue(view, name, database, policy)) {
@@ -66,7 +68,8 @@ public record RetentionPass(int shard, long startMillis, long endMillis, boolean
                         .setClientTimeMs(decision.getWallTime().nodeMillis())
                         .setExpireVersions(ExpireVersions.newBuilder()
                                 .setMinAgeMs(policy.getRetentionMs())
-                                .setObservedVersion(database.getVersion()))
+                                .setObservedVersion(database.getVersion())
+                                .setObservedImportId(database.getImportPosition()))
                         .build();
                 long maxHorizon = Math.min(
                         minBaseVersions.apply(name).orElse(database.getVersion()),

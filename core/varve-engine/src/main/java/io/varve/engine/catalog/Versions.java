@@ -58,6 +58,7 @@ public final class Versions {
                         .setVersion(head.getVersion())
                         .setCommitTimeMs(head.getCommitTimeMs())
                         .setRestoreVersion(Lineage.getLastRestoreVersion(head))
+                        .setImportId(head.getImportPosition())
                         .setHasDeletionVectors(head.getHasDeletionVectors());
             }
         };

@@ -17,9 +17,13 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes each mutation at most once. It has no state of its own, and reads that of the request's key and id from the
@@ -78,15 +82,19 @@ public final class Deduplicator {
                     FailureCode.REQUEST_ID_IN_USE,
                     "Request " + id + " was cancelled, except for transaction " + exemptId + "; resolve it");
         }
+        RequestId savedId = SavedRequestIds.findOtherId(decision.getView(), request, transactions);
         Response response = IdempotencyKeys.isSuperseded(keyEntry, request, getOwner(request))
                         || isFencedInAnotherLog(decision, keyEntry, request)
                 ? newSupersededResponse(decision, request, keyEntry)
-                : executeMutation(decision, request, mutation);
+                : executeMutation(decision, request, savedId, mutation);
         if (Failures.hasCode(response, FailureCode.SUPERSEDED) && isSupersededOnlyByTime(decision, keyEntry, request)) {
             // The run may in fact be later than the fence, so its id stays usable.
             return response;
         }
-        if (id != null) {
+        List<RequestId> recordedIds = Stream.of(id, response.hasReceipt() ? savedId : null)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!recordedIds.isEmpty()) {
             LedgerEntry.Builder entry = LedgerEntry.newBuilder()
                     .setRequestDigest(RequestDigests.digestRequest(request))
                     .setIsPrefixPolicy(request.getSetPolicy().hasDatabasePrefix())
@@ -99,15 +107,22 @@ public final class Deduplicator {
             if (response.hasReceipt()) {
                 tableFinder.apply(response.getReceipt()).ifPresent(entry::setChangedTables);
             }
-            RequestLedger.putEntry(decision.getBatch(), request.getDatabase(), id, entry.build());
+            recordedIds.forEach(recordedId ->
+                    RequestLedger.putEntry(decision.getBatch(), request.getDatabase(), recordedId, entry.build()));
         }
         return response;
     }
 
     private static Response executeMutation(
-            Decision decision, Request request, BiFunction<Decision, Request, Response> mutation) {
+            Decision decision,
+            Request request,
+            @Nullable RequestId savedId,
+            BiFunction<Decision, Request, Response> mutation) {
         String key = request.getIdempotencyKey();
         try {
+            if (savedId != null) {
+                SavedRequestIds.checkCommit(decision.getView(), request, savedId);
+            }
             Response response = mutation.apply(decision, request);
             if (request.getJob().hasSummary() && response.hasReceipt() && !response.getReplayed()) {
                 response = response.toBuilder()

@@ -115,6 +115,16 @@ public final class Outcomes {
                             .setExemptTransactionId(isExempt ? ownedId : "")
                             .build());
         }
+        LedgerEntry refusal = records.ledgerEntry();
+        if (refusal != null && !refusal.getRequestDigest().isEmpty()) {
+            SavedRequestIds.recordResolve(
+                    decision,
+                    request.getDatabase(),
+                    RequestId.parse(request.getRequestId()),
+                    refusal,
+                    transactions.findOwnedTransaction(
+                            view, request.getDatabase(), request.getResolve().getExemptOwner()));
+        }
         if (report.getState() == State.NOT_FOUND) {
             report.setState(State.CANCELLED);
         }

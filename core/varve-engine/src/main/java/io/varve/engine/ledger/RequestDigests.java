@@ -226,9 +226,12 @@ public final class RequestDigests {
     /** A repeated command reads its target again, and has another estimate or none. It is still the same request. */
     private static Request.Builder clearObservations(Request.Builder request) {
         if (request.hasDropDatabase()) {
-            request.getDropDatabaseBuilder().clearMaxHorizon().clearTarget();
+            request.getDropDatabaseBuilder().clearMaxHorizon().clearTarget().clearObservedImportId();
         } else if (request.hasExpireVersions()) {
-            request.getExpireVersionsBuilder().clearMaxHorizon().clearObservedVersion();
+            request.getExpireVersionsBuilder()
+                    .clearMaxHorizon()
+                    .clearObservedVersion()
+                    .clearObservedImportId();
         } else if (request.hasDeleteTag()) {
             request.getDeleteTagBuilder().clearTagId();
         } else if (request.hasPublishBranch()) {

@@ -47,12 +47,12 @@ class RemovalsTest {
         }
 
         for (long version : new long[] {minVersion, 20}) {
-            assertThatCode(() -> Removals.checkObservedVersion("acme", database.build(), version))
+            assertThatCode(() -> Removals.checkObservedVersion("acme", database.build(), version, 0))
                     .as(description)
                     .doesNotThrowAnyException();
         }
         for (long version : new long[] {0, minVersion - 1, 21, Long.MAX_VALUE, -1}) {
-            assertThatThrownBy(() -> Removals.checkObservedVersion("acme", database.build(), version))
+            assertThatThrownBy(() -> Removals.checkObservedVersion("acme", database.build(), version, 0))
                     .as(description)
                     .isInstanceOf(FailureException.class)
                     .hasMessageContaining("observed_version is " + Long.toUnsignedString(version));

@@ -244,13 +244,15 @@ final class ShardFixture {
             Response head = execute(read.setGetSnapshot(GetSnapshot.getDefaultInstance()));
             if (request.hasExpireVersions()) {
                 request.getExpireVersionsBuilder()
-                        .setObservedVersion(head.getSnapshot().getVersion());
+                        .setObservedVersion(head.getSnapshot().getVersion())
+                        .setObservedImportId(head.getSnapshot().getImportId());
             } else if (head.getFailure().hasUnfinishedRestoreId()) {
                 request.getDropDatabaseBuilder()
                         .setUnfinishedRestoreId(head.getFailure().getUnfinishedRestoreId());
             } else {
                 request.getDropDatabaseBuilder()
-                        .setObservedVersion(head.getSnapshot().getVersion());
+                        .setObservedVersion(head.getSnapshot().getVersion())
+                        .setObservedImportId(head.getSnapshot().getImportId());
             }
             return request;
         }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.client.Database;
+import io.varve.client.ExpiryRule;
 import io.varve.client.Outcome;
 import io.varve.client.RejectedException;
+import io.varve.client.ReleaseEstimate;
 import io.varve.client.RequestIdentity;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
+import io.varve.client.VersionConflictException;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.CopyUpdater;
@@ -81,6 +84,38 @@ final class CopyScenarioTest extends ScenarioTestBase {
 
         assertThatThrownBy(() -> await(database.resolveAsync(RequestIdentity.ofIdempotencyKey("job"))))
                 .hasMessageContaining("final version");
+    }
+
+    @Test
+    void onlyARemovalThatSawTheNewCopyRemovesIt() {
+        long version = await(newCommit(database, "a").commitAsync()).version();
+        ObjectStore backup = createBackup();
+        await(client.dropDatabaseAsync(DATABASE));
+        updateCopy(backup, DATABASE);
+        Database copy = client.getDatabase(DATABASE);
+        ExpiryRule rule = ExpiryRule.keepVersions(1);
+        ReleaseEstimate outdated = await(copy.estimateExpiryAsync(rule));
+        await(client.dropDatabaseAsync(DATABASE));
+        updateCopy(backup, DATABASE);
+
+        assertThatThrownBy(() -> await(client.dropDatabaseAsync(DATABASE, version)))
+                .isInstanceOf(VersionConflictException.class);
+        assertThatThrownBy(() -> await(copy.expireVersionsAsync(rule.limitTo(outdated))))
+                .isInstanceOf(VersionConflictException.class);
+        assertThat(await(copy.expireVersionsAsync(rule.limitTo(await(copy.estimateExpiryAsync(rule))))))
+                .isEqualTo(version);
+        assertThat(await(copy.expireVersionsAsync(rule))).isEqualTo(version);
+    }
+
+    @Test
+    void updateOfACopyThatLacksRetainedVersionsIsRefused() {
+        await(newCommit(database, "a").commitAsync());
+        ObjectStore backup = createBackup();
+        await(client.dropDatabaseAsync(DATABASE));
+        updateCopy(backup, DATABASE);
+        await(client.getDatabase(DATABASE).expireVersionsAsync(ExpiryRule.keepVersions(1)));
+
+        assertThatThrownBy(() -> updateCopy(backup, DATABASE)).hasMessageContaining("The backup retains the versions");
     }
 
     @Test

@@ -66,6 +66,7 @@ final class Observations {
         Request.Builder request = mutation.toBuilder();
         Failure absence = observation.getFailure();
         long version = observation.hasSnapshot() ? observation.getSnapshot().getVersion() : ABSENT_TARGET;
+        long importId = observation.getSnapshot().getImportId();
         if (mutation.hasSetPolicy() || mutation.hasDeleteHold()) {
             request.setLogPosition(observation.getLogStatus().getLogPosition());
         } else if (mutation.hasDeleteTag()) {
@@ -75,13 +76,13 @@ final class Observations {
                                     ? observation.getSnapshot().getTagId()
                                     : ABSENT_TARGET);
         } else if (mutation.hasExpireVersions()) {
-            request.getExpireVersionsBuilder().setObservedVersion(version);
+            request.getExpireVersionsBuilder().setObservedVersion(version).setObservedImportId(importId);
         } else if (mutation.hasPublishBranch()) {
             request.getPublishBranchBuilder().setObservedVersion(version);
         } else if (absence.hasUnfinishedRestoreId()) {
             request.getDropDatabaseBuilder().setUnfinishedRestoreId(absence.getUnfinishedRestoreId());
         } else {
-            request.getDropDatabaseBuilder().setObservedVersion(version);
+            request.getDropDatabaseBuilder().setObservedVersion(version).setObservedImportId(importId);
         }
         return request.build();
     }
