@@ -17,20 +17,21 @@ public final class ExpiredMarks {
     /** The heap of an id in a set, and in the listing of those blocks. */
     private static final int BLOCK_ID_BYTES = 96;
 
-    /** That of the last complete pass, and that with which the current one began. */
-    private long finishedHorizon;
+    /** The arguments of {@link #runStep} with which a pass began. A branch's drop lowers {@code minBlockId}. */
+    private record PassStart(long horizon, long minBlockId) {}
 
-    private long firstHorizon;
+    private PassStart finishedPass = new PassStart(0, 0);
+    private PassStart currentPass = finishedPass;
     private long nextBlockId;
 
     /** Continues a pass through the blocks from {@code minBlockId} on of {@code horizon}, the oldest retained version. It throws what {@link CompactionStep#runStep} does. */
     public CompactionStep runStep(
             Database database, String table, long horizon, long minBlockId, WriteOptions options) {
         if (nextBlockId == 0) {
-            if (horizon == finishedHorizon) {
+            if (horizon == finishedPass.horizon && minBlockId >= finishedPass.minBlockId) {
                 return new CompactionStep(0, 0, false);
             }
-            firstHorizon = horizon;
+            currentPass = new PassStart(horizon, minBlockId);
             nextBlockId = Math.max(1, minBlockId);
         }
         Set<Long> markedIds = new HashSet<>();
@@ -65,7 +66,7 @@ public final class ExpiredMarks {
             }
         }
         nextBlockId = followingId;
-        finishedHorizon = step.hasMore() ? finishedHorizon : firstHorizon;
+        finishedPass = step.hasMore() ? finishedPass : currentPass;
         return step;
     }
 }

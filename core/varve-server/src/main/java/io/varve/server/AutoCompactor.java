@@ -127,7 +127,8 @@ final class AutoCompactor implements AutoCloseable {
         listedUsages = usages;
         usages.forEach((name, usage) -> {
             UsageDescriptor previous = previousUsages.getOrDefault(name, UsageDescriptor.getDefaultInstance());
-            if (usage.getMarkHorizon() > previous.getMarkHorizon()) {
+            if (usage.getMarkHorizon() > previous.getMarkHorizon()
+                    || usage.getFirstUnsharedBlockId() < previous.getFirstUnsharedBlockId()) {
                 queue.requestPass(name);
             }
         });
@@ -214,6 +215,9 @@ final class AutoCompactor implements AutoCloseable {
             // A compaction changes no row, so the next pass is right whether or not this one committed.
             return Continuation.RESTART;
         } catch (RuntimeException | OutOfMemoryError e) {
+            if (e instanceof RejectedException refusal && refusal.getCode() == FailureCode.RATE_QUOTA_EXCEEDED) {
+                return Continuation.RESTART;
+            }
             if (!executor.isShutdown()) {
                 LOGGER.warn("Cannot compact database '{}': {}", pass.database, e.toString());
             }

@@ -15,6 +15,7 @@ import io.varve.storage.memory.MemoryObjectStore;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.CompactionStep;
+import io.varve.table.MarkedRows;
 import io.varve.table.Table;
 import io.varve.table.TableSchema;
 import io.varve.table.WriteOptions;
@@ -139,15 +140,80 @@ class AutoCompactorTest {
         }
     }
 
-    private static Database createTables(VarveClient client, String name, int tableCount, int blockCount) {
-        client.createDatabase(name);
-        Database database = client.getDatabase(name);
+    @Test
+    @Tag("slow")
+    @Timeout(120)
+    void retentionAppliesTheMarksThatADroppedBranchHasShared() throws InterruptedException {
+        try (EmbeddedVarve varve = EmbeddedVarve.open(
+                new MemoryObjectStore(), NodeOptions.builder().shardCount(1).build())) {
+            Database tenant = createTables(varve.getClient(), "tenant", 1, 1);
+            tenant.createBranch("report");
+            markFirstRow(tenant, "t0");
+            appendRows(tenant, "unshared", 2);
+            markFirstRow(tenant, "unshared");
+            varve.getClient().getPolicies().setPolicy("tenant", Policy.EMPTY.withRetention(Duration.ofDays(1)));
+            tenant.expireVersions(ExpiryRule.keepVersions(1));
+            // The pass visits the tables in the order of their names.
+            awaitMarkedBlockCount(tenant, 1);
+
+            varve.getClient().dropDatabase(tenant.getBranch("report").getName());
+
+            awaitMarkedBlockCount(tenant, 0);
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    @Timeout(120)
+    void retentionAppliesTheMarksOfMoreTablesThanTheRateQuotaAdmits() throws InterruptedException {
+        try (EmbeddedVarve varve = EmbeddedVarve.open(
+                new MemoryObjectStore(), NodeOptions.builder().shardCount(1).build())) {
+            varve.getClient().createDatabase("tenant");
+            Database tenant = varve.getClient().getDatabase("tenant");
+            for (int index = 0; index < 5; index++) {
+                appendRows(tenant, "t" + index, 2);
+                markFirstRow(tenant, "t" + index);
+            }
+            varve.getClient()
+                    .getPolicies()
+                    .setPolicy(
+                            "tenant",
+                            Policy.EMPTY.withRetention(Duration.ofDays(1)).withMaxCommitRate(1));
+
+            tenant.expireVersions(ExpiryRule.keepVersions(1));
+
+            awaitMarkedBlockCount(tenant, 0);
+            // The rewrites have left the tenant's quota unused.
+            tenant.newCommit().addBlock("raw", new byte[1]).commit();
+        }
+    }
+
+    private static void markFirstRow(Database database, String table) {
+        long blockId = database.getSnapshot().listBlocks(table).toList().get(0).getId();
+        database.newCommit()
+                .markRows(table, blockId, BitSet.valueOf(new long[] {1}))
+                .commit();
+    }
+
+    private static void awaitMarkedBlockCount(Database database, long count) throws InterruptedException {
+        while (MarkedRows.countMarkedBlocks(database.getSnapshot()) > count) {
+            Thread.sleep(10);
+        }
+    }
+
+    private static void appendRows(Database database, String table, int rowCount) {
         TableSchema schema = TableSchema.of(new Column("id", ColumnType.BIGINT));
         try (BufferAllocator allocator = new RootAllocator();
                 VectorSchemaRoot rows = VectorSchemaRoot.create(schema.toArrowSchema(), allocator)) {
-            rows.setRowCount(1);
-            new Table(database, "source").append(rows, WriteOptions.DEFAULT);
+            rows.setRowCount(rowCount);
+            new Table(database, table).append(rows, WriteOptions.DEFAULT);
         }
+    }
+
+    private static Database createTables(VarveClient client, String name, int tableCount, int blockCount) {
+        client.createDatabase(name);
+        Database database = client.getDatabase(name);
+        appendRows(database, "source", 1);
         Snapshot snapshot = database.getSnapshot();
         BlockInfo block = snapshot.listBlocks("source").toList().get(0);
         byte[] content = snapshot.readBlock("source", block.getId());

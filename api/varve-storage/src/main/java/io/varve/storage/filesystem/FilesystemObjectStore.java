@@ -88,7 +88,11 @@ public final class FilesystemObjectStore implements CancellableStore, Fingerprin
     @Override
     public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
         StoreKeys.checkPrefix(prefix);
-        return submitOperation("list of " + prefix, () -> lister.listPage(prefix, continuation));
+        return submitOperation("list of " + prefix, () -> {
+            // An erasure ends with listings, and must not leave the temporary file of a killed process.
+            files.deleteAbandonedFiles();
+            return lister.listPage(prefix, continuation);
+        });
     }
 
     @Override

@@ -94,6 +94,10 @@ final class ObjectFiles {
         return result;
     }
 
+    void deleteAbandonedFiles() throws IOException {
+        staging.deleteAbandonedEntries();
+    }
+
     private void prepareRoot() throws IOException {
         staging.prepareDirectory();
         if (!identity.hasId()) {

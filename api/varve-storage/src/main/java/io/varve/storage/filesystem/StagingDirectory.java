@@ -6,6 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 
 /**
@@ -20,8 +21,15 @@ import java.util.UUID;
 final class StagingDirectory {
     private static final String CLAIM_FILE_NAME = "object";
 
+    /** An older entry of another process was left by a kill. If its owner is only slow, that repeats its write. */
+    private static final Duration MAX_ENTRY_AGE = Duration.ofSeconds(10);
+
     private final Path directory;
-    private boolean prepared;
+
+    /** Ends the names of this instance's entries. */
+    private final String ownerSuffix = "." + UUID.randomUUID();
+
+    private volatile boolean prepared;
 
     StagingDirectory(Path directory) {
         this.directory = directory;
@@ -47,14 +55,24 @@ final class StagingDirectory {
         }
     }
 
+    /** Deletes what processes have left that were killed after {@link #prepareDirectory}. A process that has never written deletes nothing. */
+    void deleteAbandonedEntries() throws IOException {
+        if (!prepared || !Files.isDirectory(directory)) {
+            return;
+        }
+        long maxTimeMillis = System.currentTimeMillis() - MAX_ENTRY_AGE.toMillis();
+        deleteEntries(entry -> !entry.getFileName().toString().endsWith(ownerSuffix)
+                && entry.toFile().lastModified() <= maxTimeMillis);
+    }
+
     Path generateTemporaryPath() {
-        return directory.resolve("write." + UUID.randomUUID());
+        return directory.resolve("write." + UUID.randomUUID() + ownerSuffix);
     }
 
     Claim acquireClaim(String key) throws IOException {
         // A hash collision only causes a needless retry.
         String namePrefix = "claim." + Integer.toHexString(key.hashCode()) + ".";
-        Path claim = Files.createDirectory(directory.resolve(namePrefix + UUID.randomUUID()));
+        Path claim = Files.createDirectory(directory.resolve(namePrefix + UUID.randomUUID() + ownerSuffix));
         deleteEntries(entry -> entry.getFileName().toString().startsWith(namePrefix) && !entry.equals(claim));
         return new Claim(claim);
     }

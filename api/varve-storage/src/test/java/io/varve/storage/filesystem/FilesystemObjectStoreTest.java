@@ -110,6 +110,23 @@ class FilesystemObjectStoreTest {
     }
 
     @Test
+    void listingDeletesTheFilesOfWritersThatWereKilledLater() throws IOException {
+        createObject("object");
+        StagingDirectory staging = new StagingDirectory(directory.resolve(".staging"));
+        Path recent = Files.write(staging.generateTemporaryPath(), new byte[1]);
+        Path claimed = Files.write(staging.acquireClaim("other").getFile(), new byte[1]);
+        for (Path entry : List.of(Files.write(staging.generateTemporaryPath(), new byte[1]), claimed.getParent())) {
+            Files.setLastModifiedTime(entry, FileTime.from(Instant.now().minusSeconds(60)));
+        }
+        Files.setLastModifiedTime(recent, FileTime.from(Instant.now().plusSeconds(60)));
+
+        assertThat(Listings.listKeys(store)).containsExactly("object");
+
+        assertThat(directory.resolve(".staging").toFile().list())
+                .containsExactly(recent.getFileName().toString());
+    }
+
+    @Test
     void deletesEmptyDirectoriesWithoutFailingConcurrentWrites() {
         IntStream.range(0, 4).parallel().forEach(writer -> {
             for (int round = 0; round < 100; round++) {

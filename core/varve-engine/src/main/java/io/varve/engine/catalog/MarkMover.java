@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Carries the marks that a rewrite has not seen from its removed blocks to its copies (R60). Otherwise it could commit only between two
@@ -42,6 +43,14 @@ final class MarkMover {
     /** Returns whether the removal of {@code blockId} is checked here, in the commit's last step. */
     static boolean hasMove(TableChange change, long blockId) {
         return Collections.binarySearch(Lists.transform(change.getMovesList(), RowMove::getBlockId), blockId) >= 0;
+    }
+
+    /** Returns the number of blocks with marked rows that {@code change} removes without a move. */
+    static long countUnmovedVectors(TableChange change) {
+        return IntStream.range(0, change.getRemovedVectorVersionsCount())
+                .filter(index -> change.getRemovedVectorVersions(index) != 0
+                        && !hasMove(change, change.getRemovedBlockIds(index)))
+                .count();
     }
 
     /** Returns {@code change} with further marks of its added blocks. */

@@ -9,6 +9,8 @@ import io.varve.engine.state.FailureException;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RowMarks;
+import io.varve.protocol.v1.RowMove;
 import io.varve.protocol.v1.TableChange;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -93,8 +95,8 @@ record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
 
     /** Takes a token from a bucket that holds one second of commits, or fails with {@code RATE_QUOTA_EXCEEDED}. */
     void chargeCommit(UsageEntry.Builder usage, long nowMicros) {
-        // Compaction is exempt, because a writer at its quota would starve it.
-        if (!policy.hasMaxCommitRate() || reducesBlockCount()) {
+        // Compaction and the removal of marked rows are exempt, because a writer at its quota would starve them.
+        if (!policy.hasMaxCommitRate() || isExempt()) {
             return;
         }
         long quotaTimeMicros =
@@ -120,10 +122,28 @@ record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
                 && changes.stream().allMatch(change -> change.getInsertion().getBlockCount() == 0);
     }
 
-    private boolean reducesBlockCount() {
+    /** Exempt commits cannot go on without a bound: each reduces the blocks, or keeps their count and reduces the marked rows. */
+    private boolean isExempt() {
         int growth = 0;
         for (TableChange change : request.getCommit().getChangesList()) {
             growth += change.getStagedBlockCount() + change.getAddedBlocksCount() - change.getRemovedBlockIdsCount();
+        }
+        return growth < 0 || (growth == 0 && reducesMarkedRowCount());
+    }
+
+    private boolean reducesMarkedRowCount() {
+        long growth = 0;
+        for (TableChange change : request.getCommit().getChangesList()) {
+            if (!change.getRowsUnchanged()) {
+                return false;
+            }
+            growth += change.getMarksList().stream()
+                    .mapToLong(RowMarks::getRowsCount)
+                    .sum();
+            growth -= change.getMovesList().stream()
+                    .mapToLong(RowMove::getMarkedRowsCount)
+                    .sum();
+            growth -= MarkMover.countUnmovedVectors(change);
         }
         return growth < 0;
     }

@@ -70,6 +70,7 @@ public final class Eraser {
     private final LongSupplier journalCleanupMillis;
     private final long purgeIntervalMillis;
     private long nextPurgeMillis;
+    private long segmentDeletionMillis;
     private boolean hasResumedBatch;
     private @Nullable Batch unfinishedBatch;
 
@@ -99,15 +100,15 @@ public final class Eraser {
                                 decision.getLogPosition() - ShardCounter.REPACKED_POSITION.get(decision.getView()),
                                 ShardCounter.SEGMENT_DELETION_TIME.get(decision.getView()))))
                 .thenCompose(progress -> {
+                    segmentDeletionMillis = progress.segmentDeletionMillis();
                     items.removeIf(item -> item.entry().hasUploadGeneration()
                             || item.entry().getReleaseTimeMs() >= journalCleanupMillis.getAsLong());
                     if (unfinishedBatch != null) {
                         return continueBatch(unfinishedBatch, isRepacked)
                                 .thenCompose(ignored -> purgeBesideStalledBatch(items, progress.timeMillis()));
                     }
-                    List<ErasureQueue.Item> resumedItems = items.stream()
-                            .filter(item -> item.entry().getReleaseTimeMs() < progress.segmentDeletionMillis())
-                            .toList();
+                    List<ErasureQueue.Item> resumedItems =
+                            items.stream().filter(this::isInherited).toList();
                     // Only once, because a damaged object can keep these items queued, and the others need their purge
                     // too.
                     if (!hasResumedBatch && !resumedItems.isEmpty()) {
@@ -203,8 +204,14 @@ public final class Eraser {
         return context.indexWriter()
                 .purgeRanges(PURGED_FAMILIES, ranges)
                 .thenCompose(ignored -> checkpoints.requestCheckpoint())
-                .thenCompose(ignored -> sweeper.sweepCheckpoint())
+                .thenCompose(ignored -> sweeper.sweepCheckpoint(
+                        /* waitsForReaders= */ items.stream().noneMatch(this::isInherited)))
                 .thenCompose(ignored -> recordPurge(items, isRepacked));
+    }
+
+    /** An earlier leader has not lasted for the whole of {@code item}, and this one may not outlast a sweep interval either. */
+    private boolean isInherited(ErasureQueue.Item item) {
+        return item.entry().getReleaseTimeMs() < segmentDeletionMillis;
     }
 
     private CompletableFuture<Void> recordPurge(List<ErasureQueue.Item> items, boolean isRepacked) {

@@ -80,14 +80,18 @@ public final class Sweeper {
 
     /** Deletes the index files that the current root does not need. */
     CompletableFuture<Void> sweepCheckpoint() {
+        return sweepCheckpoint(/* waitsForReaders= */ true);
+    }
 
+    /** Without {@code waitsForReaders}, a reader of the previous checkpoint must read the root again. */
+    CompletableFuture<Void> sweepCheckpoint(boolean waitsForReaders) {
         List<String> garbage = new ArrayList<>();
         return store.listPages(
                         shardPrefix + ShardLayout.INDEX_DIRECTORY,
                         page -> findReplacedFiles(page).thenAccept(garbage::addAll))
                 .thenComposeAsync(
                         ignored -> deleteNames(garbage),
-                        task -> store.getEventLoop().schedule(interval.toNanos(), task));
+                        task -> store.getEventLoop().schedule(waitsForReaders ? interval.toNanos() : 0, task));
     }
 
     /** An erasure relies on the first sweep of a log directory to find all of its slots behind the checkpoint. */

@@ -99,7 +99,7 @@ final class Maintenance {
 
         LeftoverSweep leftoverSweep = new LeftoverSweep(reclaimContext, sweeper, checkpointer);
         DatabaseTasks databaseTasks = new DatabaseTasks(reclaimContext);
-        repeatTask("release", options.sweepInterval(), deferUntilRecorded(() -> {
+        Supplier<CompletableFuture<Void>> release = deferUntilRecorded(() -> {
             // These can take hours, so the release does not wait for them.
             runTask("usage migration", databaseTasks::countOldBlocks);
             runTask("sweep for leftovers", leftoverSweep::sweepIfDue);
@@ -107,7 +107,16 @@ final class Maintenance {
                     .thenRun(epoch::prepareExpiry)
                     .thenCompose(ignored -> runTask("expiry by policy", databaseTasks::expireByPolicies))
                     .thenCompose(ignored -> reclaimer.runRound());
-        }));
+        });
+        // An inherited erasure continues at once, because this epoch may be shorter than the interval too.
+        epoch.readState(view -> CompletableFuture.completedFuture(hasEntries(view, Family.RELEASES, Family.ERASURES)))
+                .whenComplete((isUrgent, error) -> repeatTask(
+                        "release",
+                        Boolean.TRUE.equals(isUrgent)
+                                ? min(TIMER_INTERVAL, options.sweepInterval())
+                                : options.sweepInterval(),
+                        options.sweepInterval(),
+                        release));
         // The first round is early, so that leaders with short epochs still reclaim.
         repeatTask(
                 "queued sweep",
@@ -179,7 +188,11 @@ final class Maintenance {
     }
 
     private static boolean hasTimedWork(IndexView view) {
-        return Stream.of(Family.TRANSACTION_TIMERS, Family.ERASURES)
+        return hasEntries(view, Family.TRANSACTION_TIMERS, Family.ERASURES, Family.RELEASES);
+    }
+
+    private static boolean hasEntries(IndexView view, Family... families) {
+        return Stream.of(families)
                 .anyMatch(family ->
                         view.scan(family, new byte[0], Keys.getNamesEnd()).next());
     }

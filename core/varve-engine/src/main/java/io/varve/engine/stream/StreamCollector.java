@@ -3,6 +3,7 @@ package io.varve.engine.stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,11 @@ final class StreamCollector {
 
     /** If every shard writes its checkpoints, a segment is deleted well within this time. */
     private static final long REDACTION_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    private static final long URGENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** One pass starts a redaction or a deletion, and a later one finds its result. */
+    private static final int MAX_URGENT_ROUND_COUNT = 4;
 
     /** A listing of all streams of a large cluster has about as many pages. */
     private static final int MAX_SINGLY_LISTED_STREAM_COUNT = 256;
@@ -91,6 +98,10 @@ final class StreamCollector {
     private boolean watchesAllStreams;
     private long idleRoundCount;
     private boolean isRunning;
+    private int urgentRoundCount;
+
+    /** Null while a pass runs. */
+    private @Nullable Cancellable roundTimer;
 
     StreamCollector(
             StoreClient store,
@@ -130,6 +141,14 @@ final class StreamCollector {
     /** Returns a future that completes when the segments that the next pass lists are deleted, or have no content of {@code shard}. */
     CompletableFuture<Void> awaitDeletion(int shard, Duration elapsedTime) {
         DeletionRequest request = new DeletionRequest(elapsedTime, new CompletableFuture<>());
+        if (elapsedTime.toNanos() >= REDACTION_DELAY_NANOS) {
+            // The shard's earlier leaders have not lasted for the passes of one wait.
+            urgentRoundCount = MAX_URGENT_ROUND_COUNT;
+            if (roundTimer != null) {
+                roundTimer.cancel();
+                scheduleRound();
+            }
+        }
         startPasses();
         nextDeletionsByShard.merge(shard, request, DeletionRequest::addLaterRequest);
         return request.result();
@@ -144,11 +163,15 @@ final class StreamCollector {
     private void scheduleRound() {
         isRunning = !store.isClosed() && idleRoundCount < MAX_IDLE_ROUND_COUNT;
         if (isRunning) {
-            store.getEventLoop().schedule(interval.toNanos(), this::runRound);
+            long delayNanos =
+                    Math.min(interval.toNanos(), urgentRoundCount > 0 ? URGENT_INTERVAL_NANOS : Long.MAX_VALUE);
+            roundTimer = store.getEventLoop().schedule(delayNanos, this::runRound);
         }
     }
 
     private void runRound() {
+        roundTimer = null;
+        urgentRoundCount = Math.max(0, urgentRoundCount - 1);
         idleRoundCount = nextDeletionsByShard.isEmpty() && deletionWaits.isEmpty() ? idleRoundCount + 1 : 0;
         if (Long.bitCount(idleRoundCount) > 1) {
             scheduleRound();

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader of two shards crashes again and again, while one of them erases a database and commits to another. */
 class RepeatedFailoverErasureTest {
@@ -54,15 +56,12 @@ class RepeatedFailoverErasureTest {
         assertErasureEnds(Duration.ofMinutes(1), ERASED_DATABASE);
     }
 
-    /** A leader starts a purge after one sweep interval, and deletes the replaced files after another. */
-    @Test
-    void erasureIsIncompleteWithAFailoverEach25SecondsAndEndsOnceALeaderStays() {
+    @ParameterizedTest
+    @ValueSource(ints = {25, 10, 5})
+    void erasureEndsAlthoughNoLeaderStaysForTwoSweepIntervals(int epochSeconds) {
         commitAndDrop(ERASED_DATABASE);
 
-        runFailovers(Duration.ofSeconds(25), ERASED_DATABASE);
-        assertThat(isErasurePending(ERASED_DATABASE)).isTrue();
-
-        assertErasureEnds(MAX_ERASURE_DURATION.multipliedBy(2), ERASED_DATABASE);
+        assertErasureEnds(Duration.ofSeconds(epochSeconds), ERASED_DATABASE);
     }
 
     @Test
