@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R42: copies of a store of an earlier release, on which nodes could run without a fork or an adoption. */
-class LegacyCopyTest {
+class LegacyCopyTest implements Scenario {
     private static final String[] ZONES = {"zone-a", "zone-b", "zone-c"};
 
     private final MultiStoreFixture fixture = new MultiStoreFixture();
@@ -75,6 +75,19 @@ class LegacyCopyTest {
 
         assertThatThrownBy(() -> readClusterId("rehearsal"))
                 .hasMessageContainingAll("both have the cluster id", "varve store fork");
+    }
+
+    /** The copy's own streams are in the zones of its original. */
+    @Test
+    void usedCopyClaimsNoZone() {
+        createProduction(ZONES);
+        copyAndUseStore("rehearsal");
+        fixture.removeIdentity("rehearsal", /* recordsOwners= */ true);
+
+        fixture.startNode("b", "rehearsal", ZONES);
+        fixture.runSeconds(10);
+
+        assertThat(fixture.listKeys(ZONES[0])).isNotEmpty().doesNotContain("owner");
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class MutationDetector {
             ZoneFailureTest.class,
             IdentityScenarioTest.class,
             StoreUriTest.class,
+            LegacyCopyTest.class,
             ZoneOwnershipTest.class,
             LeftoverSweepTest.class,
             ReplacedClusterTest.class,
