@@ -13,3 +13,5 @@ often cannot reach production, and production may have moved since. The legacy s
 Otherwise it starts, because the store equals one that 0.4.0 moved, whose clients have that id by now. That check costs each start on a store from 0.4.0 one listing, and up to 5 s if an earlier location is silent.
 
 The cost: a store that was moved or rewritten under 0.4.0 gets a new id in its upgrade, and needs `store adopt` if it has a zonal log. `LegacyCopyTest` shows the bug.
+
+A copy that 0.5.0 has upgraded, and that cannot reach its original, still starts under the shared id. Its objects equal those of a moved store whose old address is gone, so `LegacyCopyTest` has an expected failure for it.

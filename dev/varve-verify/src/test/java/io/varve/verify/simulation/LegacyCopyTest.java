@@ -8,12 +8,15 @@ import io.varve.engine.format.ClusterFooter;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
+import io.varve.simulator.FaultKind;
 import io.varve.storage.StoredObject;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
 import java.util.List;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R42: copies of a store of an earlier release, on which nodes could run without a fork or an adoption. */
 class LegacyCopyTest implements Scenario {
@@ -75,6 +78,26 @@ class LegacyCopyTest implements Scenario {
 
         assertThatThrownBy(() -> readClusterId("rehearsal"))
                 .hasMessageContainingAll("both have the cluster id", "varve store fork");
+    }
+
+    /** It is nested, because every test of a {@link Scenario} must pass. */
+    @Nested
+    class OpenBugs {
+        @Test
+        @ExpectedToFail(
+                value = "The copy equals a store that release 0.4.0 moved",
+                withExceptions = AssertionError.class)
+        void copyThatHasKeptItsIdIsRefusedWhileTheOriginalIsUnreachable() {
+            createProduction();
+            copyAndUseStore("rehearsal");
+            readClusterId("rehearsal");
+            restoreClusterId("rehearsal");
+            readClusterId("production");
+
+            fixture.getStore("production").getFaults().addRule(FaultKind.OUTAGE, request -> 0, request -> true);
+
+            assertThatThrownBy(() -> readClusterId("rehearsal")).hasMessageContaining("varve store fork");
+        }
     }
 
     /** The copy's own streams are in the zones of its original. */
