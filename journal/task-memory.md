@@ -18,6 +18,8 @@ stopped a database for a minute in five. There were three causes:
 | The rest is reserved | The listings of `TableSnapshot` reserve each block unless the caller asks for a stream. `RowSet`, `KeyHashSet` and `HashCounts` reserve in their own code |
 | Only what can never fit is refused | A need above that quarter is `TOO_LARGE`, also on an idle node. A `plan_scan` then returns no filter, because a filter only saves reads |
 
+A publication runs on its shard's event loop, and not as a task. It reserves its plan after each turn, and is shed if it cannot.
+
 `ReservedHeapTest` notices a structure that escapes: it collects garbage throughout a request, and compares the live heap with the pool. It knows no structure, so a new one needs no new
 assertion, but a new dimension of input needs a workload.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The publication united all the branch's bounds into one range and one set of 32-bit hashes. The range covered the gaps, and the hashes collided across ranges.
 
-**Fix.** `SelectionList` keeps each commit's bounds apart, with its hashes in a sorted array. It unites neighbors only beyond 2,048 commits of a table, and drops hashes only beyond 16 MiB for the whole publication.
+**Fix.** `SelectionList` keeps each commit's bounds apart, with its hashes in a sorted array. It unites neighbors only beyond 2,048 commits of a table, and drops hashes only beyond 16 MiB, or a sixteenth of a smaller heap, for the whole publication.
 
 **Tests.** `PublicationConflictTest.replacementsConflictOnlyIfTheyShareARange`, which is seeded, and `SelectionListTest`.
 

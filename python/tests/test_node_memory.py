@@ -171,6 +171,19 @@ def test_changes_of_undeclared_deletes(database: varve.Database) -> None:
     assert run_concurrently(lambda _: len(small.read_changes(version - 1).to_arrow())) == [60_000] * CALL_COUNT
 
 
+def test_publications_of_many_upserts(database: varve.Database) -> None:
+    branches = create_branches(database)
+
+    def upsert_keys(index: int, upsert_count: int) -> None:
+        for start in range(0, 2000 * upsert_count, 2000):
+            branches[index].get_table(f"t{index}").upsert({"id": create_range(start, start + 2000)}, key=["id"])
+
+    upsert_keys(0, 240)
+    run_concurrently(lambda index: upsert_keys(index, 3))
+    run_concurrently(lambda index: database.publish_branch(f"b{index}"))
+    assert (len(database.list_tables()), count_rows(database, "t0")) == (CALL_COUNT, 480_000)
+
+
 def test_automatic_compaction(small_cluster: LocalCluster, database: varve.Database) -> None:
     append_wide_blocks(database, "wide", 5000)
     table = database.get_table("sorted")

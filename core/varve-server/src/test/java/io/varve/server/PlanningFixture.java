@@ -7,6 +7,7 @@ import io.varve.client.internal.routing.InProcessTransport;
 import io.varve.engine.flow.FlowControl;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.v1.PlanUpsert;
+import io.varve.protocol.v1.PublishBranch;
 import io.varve.protocol.v1.Request;
 import io.varve.storage.ObjectStore;
 import io.varve.table.Column;
@@ -60,6 +61,12 @@ final class PlanningFixture implements AutoCloseable {
 
     Request.Builder newRequest() {
         return Request.newBuilder().setDatabase(database.getName());
+    }
+
+    Request.Builder newPublication(String branch) {
+        return newRequest()
+                .setRequestId(client.generateRequestId().toString())
+                .setPublishBranch(PublishBranch.newBuilder().setBranch(branch));
     }
 
     /** Plans an upsert into the latest version by the key {@code c0}, from 0 to before {@code keyCount}. With two columns, {@code c1} orders it. */

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.varve.client.BlockInfo;
 import io.varve.client.CommitBuilder;
+import io.varve.client.Database;
 import io.varve.client.Snapshot;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.BlockRemoval;
+import io.varve.protocol.v1.ColumnBounds;
 import io.varve.protocol.v1.CopyRows;
 import io.varve.protocol.v1.PlanChanges;
 import io.varve.protocol.v1.PlanScan;
@@ -24,10 +27,12 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +95,42 @@ class ReservedHeapTest {
             }
             return newChanges(fixture, 1, 201);
         }),
+        PUBLICATION_OF_MANY_UPSERTS(fixture -> {
+            fixture.database.createBranch("b");
+            Database branch = fixture.database.getBranch("b");
+            Random random = new Random(1);
+            for (int count = 0; count < 60; count++) {
+                long version = branch.getSnapshot().getVersion();
+                CommitBuilder commit = branch.newCommit();
+                for (String table : listTableNames(10)) {
+                    List<ColumnBounds> bounds = List.of(ColumnBounds.newBuilder()
+                            .setColumn("key")
+                            .addAllHashes(random.ints(7000).boxed().toList())
+                            .build());
+                    commit.addBlock(table, new byte[1])
+                            .declareInsertion(table, 1, bounds)
+                            .expectNoInsertion(table, version, bounds);
+                }
+                commit.commit();
+            }
+            return fixture.newPublication("b");
+        }),
+        PUBLICATION_OF_LARGE_SCHEMAS(fixture -> {
+            byte[] metadata = new byte[Limits.MAX_TABLE_METADATA_BYTES];
+            List<String> tables = listTableNames(200);
+            tables.forEach(table -> fixture.database
+                    .newCommit()
+                    .setRequiredTableMetadata(table, metadata)
+                    .commit());
+            fixture.database.createBranch("b");
+            tables.forEach(table -> fixture.database
+                    .getBranch("b")
+                    .newCommit()
+                    .expectTableMetadata(table, metadata)
+                    .addBlock(table, new byte[1])
+                    .commit());
+            return fixture.newPublication("b");
+        }),
         SCAN_OF_A_NESTED_PLAN(fixture -> fixture.newRequest()
                 .setPlanScan(PlanScan.newBuilder()
                         .setVersion(fixture.appendRows("t", 1, 1, row -> row))
@@ -117,17 +158,18 @@ class ReservedHeapTest {
                     .apply(fixture)
                     .setTimeoutMs((int) TimeUnit.MINUTES.toMillis(5))
                     .build();
+            MemoryPool pool = fixture.flowControl.memoryPool();
+            long idleMemoryTableBytes = pool.getUsedBytes(Stage.MEMORY_TABLES);
             long idleBytes = measureLiveBytes();
-            long idleReservedBytes = countReservedBytes(fixture);
             long maxUnreservedBytes = 0;
             CompletableFuture<Response> response = fixture.node.handle(request);
             while (!response.isDone()) {
-                long reservedBytes = countReservedBytes(fixture);
+                long earlierBytes = countReservedBytes(pool, idleMemoryTableBytes);
                 long liveBytes = measureLiveBytes();
-                // The response of a finished request is in no stage.
-                if (!response.isDone()) {
-                    long addedBytes = Math.max(reservedBytes, countReservedBytes(fixture)) - idleReservedBytes;
-                    maxUnreservedBytes = Math.max(maxUnreservedBytes, liveBytes - idleBytes - Math.max(0, addedBytes));
+                long laterBytes = countReservedBytes(pool, idleMemoryTableBytes);
+                // After a release, it is unknown what was reserved during the collection.
+                if (laterBytes >= earlierBytes && !response.isDone()) {
+                    maxUnreservedBytes = Math.max(maxUnreservedBytes, liveBytes - idleBytes - laterBytes);
                 }
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
             }
@@ -174,11 +216,11 @@ class ReservedHeapTest {
                 .sum();
     }
 
-    /** Omits the memory tables, which a checkpoint may release at any time. */
-    private static long countReservedBytes(PlanningFixture fixture) {
+    /** Counts only the growth of the memory tables, whose earlier entries are part of the idle heap. */
+    private static long countReservedBytes(MemoryPool pool, long idleMemoryTableBytes) {
         return Stream.of(Stage.values())
-                .filter(stage -> stage != Stage.MEMORY_TABLES)
-                .mapToLong(fixture.flowControl.memoryPool()::getUsedBytes)
+                .mapToLong(stage -> Math.max(
+                        0, pool.getUsedBytes(stage) - (stage == Stage.MEMORY_TABLES ? idleMemoryTableBytes : 0)))
                 .sum();
     }
 
@@ -194,6 +236,10 @@ class ReservedHeapTest {
             commit.addBlock("t", content, block.getMetadata());
         }
         return commit;
+    }
+
+    private static List<String> listTableNames(int count) {
+        return IntStream.range(0, count).mapToObj(index -> "t" + index).toList();
     }
 
     private static Request.Builder newChanges(PlanningFixture fixture, long fromVersion, long toVersion) {

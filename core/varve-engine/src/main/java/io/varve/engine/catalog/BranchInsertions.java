@@ -9,6 +9,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.FailureException;
 import io.varve.protocol.v1.Insertion;
 import io.varve.protocol.v1.TableChange;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -69,6 +70,24 @@ final class BranchInsertions {
                     nextBranchVersion = version - 1;
                 });
         return nextBranchVersion == lineage.getDatabase().getFirstVersion();
+    }
+
+    /** Returns an upper bound of the size of what {@link #declareInsertion} declares. */
+    long countDeclaredBytes() {
+        return inserted == null ? 0 : SelectionList.countBytes(List.of(inserted));
+    }
+
+    /** Drops the declared hashes, and then the ranges, while they exceed {@code maxBytes}. That can only add conflicts. */
+    void limitDeclaredBytes(long maxBytes) {
+        if (inserted != null && countDeclaredBytes() > maxBytes) {
+            inserted = SelectionList.uniteColumns(inserted, inserted, 0);
+            inserted = countDeclaredBytes() > maxBytes ? Map.of() : inserted;
+        }
+    }
+
+    /** Includes the copy that {@link #declareInsertion} makes. */
+    long estimateHeapBytes() {
+        return 2 * countDeclaredBytes() + replaced.estimateHeapBytes();
     }
 
     /** Compares the next page of the parent's insertions, and returns whether all up to its latest version are compared. */

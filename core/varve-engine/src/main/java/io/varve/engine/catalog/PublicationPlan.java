@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class PublicationPlan {
     private static final int PAGES_PER_TURN = 8;
 
+    /** The part of a commit's metadata that the bounds of its insertions may take. */
+    private static final int MAX_DECLARED_BYTES = Limits.MAX_TABLE_METADATA_BYTES_PER_COMMIT / 4;
+
     final String branchName;
     final DatabaseEntry branch;
     final BranchEntry record;
@@ -56,10 +59,16 @@ final class PublicationPlan {
 
     private final Set<String> namedTables;
     private final Queue<String> unreadTables = new ArrayDeque<>();
-    private final SelectionList.Budget selectionBudget = new SelectionList.Budget();
+    private final SelectionList.Budget selectionBudget;
     private @Nullable TablePublication current;
 
-    PublicationPlan(IndexView view, String branchName, PublishBranch request) {
+    // The sums over the elements of tables.
+    private long declaredBytes;
+    private long heapBytes;
+
+    /** {@code maxSelectionBytes} limits the heap of the bounds with which the parent's insertions are compared. */
+    PublicationPlan(IndexView view, String branchName, PublishBranch request, long maxSelectionBytes) {
+        selectionBudget = new SelectionList.Budget(maxSelectionBytes);
         this.branchName = branchName;
         branch = Databases.getDatabase(view, branchName);
         record = readRecord(view, branchName, branch);
@@ -93,6 +102,7 @@ final class PublicationPlan {
             }
             TablePublication table = current;
             boolean isComplete = table.readPage(view, lineage);
+            table.insertions.limitDeclaredBytes(MAX_DECLARED_BYTES - declaredBytes);
             checkLimits(table);
             if (isComplete) {
                 if (!table.isKnown() && namedTables.contains(table.table)) {
@@ -102,12 +112,18 @@ final class PublicationPlan {
                 }
                 if (table.hasChanges()) {
                     tables.add(table);
+                    declaredBytes += table.insertions.countDeclaredBytes();
+                    heapBytes += table.estimateHeapBytes();
                 }
                 unreadTables.remove();
                 current = null;
             }
         }
         return unreadTables.isEmpty();
+    }
+
+    long estimateHeapBytes() {
+        return heapBytes + (current == null ? 0 : current.estimateHeapBytes());
     }
 
     FailureException newRefusal(String detail) {
@@ -217,8 +233,9 @@ final class PublicationPlan {
                 sum.applyAsInt(TablePublication::countMarkedRows),
                 Limits.MAX_MARKED_ROWS_PER_COMMIT);
         checkLimit(
-                "bytes of new metadata",
-                sum.applyAsInt(TablePublication::countMetadataBytes),
+                "bytes of new metadata and bounds",
+                sum.applyAsInt(TablePublication::countMetadataBytes)
+                        + Math.toIntExact(declaredBytes + table.insertions.countDeclaredBytes()),
                 Limits.MAX_TABLE_METADATA_BYTES_PER_COMMIT);
     }
 

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  */
 final class PublicationStager {
     private static final int KEYS_PER_STEP = 1024;
+    private static final int KEY_BYTES_PER_STEP = 1 << 20;
     private static final int BLOCKS_PER_PREFETCH = 256;
 
     private final Decision decision;
@@ -86,13 +87,14 @@ final class PublicationStager {
         Lineage lineage = Lineage.load(view, plan.branchName, plan.branch.getVersion());
         Map<String, KeyEntry> entries = new LinkedHashMap<>();
         publication.setHasAllKeys(true);
-        for (int count = 0; cursor.next(); count++) {
+        for (int count = 0, byteCount = 0; cursor.next(); count++) {
             String key = Keys.decodeName(cursor.getKey(), branchKey.length);
-            if (count == KEYS_PER_STEP) {
+            if (count == KEYS_PER_STEP || byteCount >= KEY_BYTES_PER_STEP) {
                 publication.setHasAllKeys(false).setNextKey(ByteString.copyFromUtf8(key));
                 break;
             }
             KeyEntry entry = KeyEntries.resolveValue(view, plan.branchName, cursor.getValue());
+            byteCount += entry.getSerializedSize();
             // A job that a restore has undone, or that a dropped predecessor ran, never reaches the parent.
             if (entry.hasReceipt() && hasEffect(entry, lineage) && isCarried(key, entry)) {
                 entries.put(key, entry);

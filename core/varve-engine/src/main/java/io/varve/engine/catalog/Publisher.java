@@ -3,6 +3,7 @@ package io.varve.engine.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.format.BranchEntry;
 import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.DatabaseEntry;
@@ -39,6 +40,9 @@ public final class Publisher {
     private final String parentName;
     private final String branchName;
     private final PublishBranch publish;
+    private final MemoryPool.Reservation reservation;
+    private final long maxSelectionBytes;
+    private boolean isReleased;
     private @Nullable PublicationPlan plan;
     private int planCount;
 
@@ -48,14 +52,39 @@ public final class Publisher {
     /** The decision reports it, so that the ledger records it, and a replay takes precedence (R10). */
     private @Nullable FailureException refusal;
 
-    public Publisher(Request request) {
+    /** The caller must call {@link #releaseMemory} when the request ends. */
+    public Publisher(Request request, MemoryPool pool) {
+        reservation = pool.newPlanReservation(request);
+        maxSelectionBytes = pool.getMaxRequestBytes() / 4;
         parentName = request.getDatabase();
         publish = request.getPublishBranch();
         branchName = BranchNames.joinName(parentName, publish.getBranch());
     }
 
-    /** Runs one turn, and returns whether the request can be decided on {@code view}. */
+    /**
+     * Runs one turn, and returns whether the request can be decided on {@code view}. Throws {@link FailureException} if the node has no memory for the
+     * plan. No decision records that, because it depends on the node.
+     */
     public boolean preparePlan(IndexView view) {
+        boolean isPrepared = readPlan(view);
+        reserveMemory(plan == null || refusal != null ? 0 : plan.estimateHeapBytes());
+        return isPrepared;
+    }
+
+    /** Any thread may call it. */
+    public synchronized void releaseMemory() {
+        isReleased = true;
+        reservation.release();
+    }
+
+    private synchronized void reserveMemory(long byteCount) {
+        if (!isReleased && !reservation.tryResize(byteCount)) {
+            plan = null;
+            throw new FailureException(reservation.describeRefusal().getFailure().toBuilder());
+        }
+    }
+
+    private boolean readPlan(IndexView view) {
         refusal = null;
         try {
             Lineage parent = loadParent(view);
@@ -72,7 +101,7 @@ public final class Publisher {
                             "branch '" + publish.getBranch()
                                     + "' keeps changing during its publication; stop its writers");
                 }
-                plan = new PublicationPlan(view, branchName, publish);
+                plan = new PublicationPlan(view, branchName, publish, maxSelectionBytes);
                 planCount++;
             }
             PublicationPlan current = plan;

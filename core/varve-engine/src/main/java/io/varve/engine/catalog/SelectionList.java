@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import io.varve.engine.catalog.Insertions.Selection;
 import java.util.ArrayList;
@@ -20,7 +21,13 @@ final class SelectionList {
 
     /** The heap that the lists of one publication share. Once it is used up, a list no longer grows. */
     static final class Budget {
-        private long remainingBytes = 16 << 20;
+        private static final long MAX_BYTES = 16 << 20;
+
+        private long remainingBytes;
+
+        Budget(long maxBytes) {
+            remainingBytes = Math.min(MAX_BYTES, maxBytes);
+        }
     }
 
     private final Budget budget;
@@ -32,6 +39,10 @@ final class SelectionList {
 
     boolean isEmpty() {
         return selections.isEmpty();
+    }
+
+    long estimateHeapBytes() {
+        return countBytes(selections);
     }
 
     boolean anyMatch(Predicate<Map<String, Selection>> predicate) {
@@ -67,13 +78,15 @@ final class SelectionList {
         return united;
     }
 
-    private static long countBytes(List<Map<String, Selection>> selections) {
+    /** Returns an upper bound of the heap of {@code selections}, and of their encoding. */
+    static long countBytes(List<Map<String, Selection>> selections) {
         return selections.stream()
-                .flatMap(columns -> columns.values().stream())
+                .flatMap(columns -> columns.entrySet().stream())
                 .mapToLong(column -> COLUMN_OVERHEAD_BYTES
-                        + column.lower().size()
-                        + column.upper().size()
-                        + (long) Integer.BYTES * column.sortedHashes().length)
+                        + 2L * Utf8.encodedLength(column.getKey())
+                        + column.getValue().lower().size()
+                        + column.getValue().upper().size()
+                        + (long) Integer.BYTES * column.getValue().sortedHashes().length)
                 .sum();
     }
 }

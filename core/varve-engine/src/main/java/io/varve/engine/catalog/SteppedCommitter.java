@@ -74,7 +74,7 @@ public final class SteppedCommitter {
         Iterator<JournalEntry> scanEntries(long writerId, int firstIndex);
     }
 
-    private SteppedCommitter(Decision decision, Request request, long journalRevision) {
+    private SteppedCommitter(Decision decision, Request request, long journalRevision, boolean isPublication) {
         this.decision = decision;
         this.request = request;
         this.database = Databases.getDatabase(decision.getView(), request.getDatabase()).toBuilder();
@@ -83,7 +83,7 @@ public final class SteppedCommitter {
                 || !database.getPreparedCommit().hasAddedBytes()) {
             PreparedCommits.undoIfPresent(decision, request.getDatabase(), database.build());
             // A dry run, so that a conflict refuses the commit before any step has written entries.
-            Committer.checkLastStep(decision, request, database.build());
+            Committer.checkLastStep(decision, request, database.build(), isPublication);
             reserveBlockIds(database, request.getCommit(), fingerprint);
         }
         this.prepared = database.getPreparedCommit().toBuilder();
@@ -96,7 +96,7 @@ public final class SteppedCommitter {
      * @param journalRevision changes whenever a batch leaves the journal
      */
     public static Response decideCommit(Decision decision, Request request, long journalRevision, Journal journal) {
-        return new SteppedCommitter(decision, request, journalRevision).runStep(journal);
+        return new SteppedCommitter(decision, request, journalRevision, /* isPublication= */ false).runStep(journal);
     }
 
     /**
@@ -106,7 +106,7 @@ public final class SteppedCommitter {
      */
     static Response decidePublication(
             Decision decision, Request request, long revision, Predicate<PreparedCommit.Builder> stager) {
-        SteppedCommitter committer = new SteppedCommitter(decision, request, revision);
+        SteppedCommitter committer = new SteppedCommitter(decision, request, revision, /* isPublication= */ true);
         if (!stager.test(committer.prepared)) {
             committer.endStep();
         }

@@ -2,7 +2,6 @@ package io.varve.engine.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.format.TableHead;
 import io.varve.engine.index.Cursor;
@@ -32,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 final class TablePublication {
     private static final int PAGE_ENTRY_COUNT = 1000;
 
+    /** The heap of this object with its names and definitions, and that of each of its blocks. */
+    private static final int TABLE_BYTES = 4 << 10;
+
+    private static final int BLOCK_BYTES = 48;
+
     private enum Phase {
         REMOVALS,
         MARKS,
@@ -50,7 +54,7 @@ final class TablePublication {
     private final long forkVersion;
     private final TableChange.Builder change;
 
-    /** Null if the fork version, or the branch's latest one, lacks the table. */
+    /** Null if the fork version, or the branch's latest one, lacks the table. They have only the hash of their metadata. */
     private final @Nullable TableDefinition forked;
 
     private final @Nullable TableDefinition latest;
@@ -58,8 +62,6 @@ final class TablePublication {
     /** Whether the branch has truncated the table, or dropped it. */
     private final boolean isReplaced;
 
-    private final ByteString forkedMetadata;
-    private final ByteString latestMetadata;
     private final Queue<Phase> phases = new ArrayDeque<>();
     private long nextBlockId;
     private int markedRowCount;
@@ -77,18 +79,16 @@ final class TablePublication {
         parentKey = inheritance.mapKey(branchKey);
         forkVersion = inheritance.databaseLineage().getVersion();
         insertions = new BranchInsertions(branchKey, parentKey, lineage.getVersion(), forkVersion, budget);
-        forked = Tables.findDefinition(view, parentKey, inheritance.getTableLineage(branchKey));
-        latest = Tables.findDefinition(view, branchKey, lineage);
-        forkedMetadata = forked == null
-                ? ByteString.EMPTY
-                : Tables.readMetadata(view, parentKey, forked, inheritance.getTableLineage(branchKey));
-        latestMetadata = latest == null ? ByteString.EMPTY : Tables.readMetadata(view, branchKey, latest, lineage);
+        forked = replaceMetadataByHash(Tables.findDefinition(view, parentKey, inheritance.getTableLineage(branchKey)));
+        TableDefinition definition = Tables.findDefinition(view, branchKey, lineage);
+        latest = replaceMetadataByHash(definition);
         isReplaced = forked != null && (latest == null || latest.getFirstBlockId() != forked.getFirstBlockId());
         change = TableChange.newBuilder().setTable(table).setDrop(isReplaced && latest == null);
         // To keep the parent's later appends, a truncation becomes the removal of each inherited block.
         change.setTruncate(isReplaced && latest != null && (hasNewMetadata() || !isChangedInParent(view, parent)));
         if (latest != null && (forked == null || hasNewMetadata())) {
-            change.setMetadata(latestMetadata).setMetadataRequired(latest.getMetadataRequired());
+            change.setMetadata(Tables.readMetadata(view, branchKey, requireNonNull(definition), lineage))
+                    .setMetadataRequired(latest.getMetadataRequired());
         }
         if (latest != null) {
             phases.addAll(EnumSet.range(
@@ -130,6 +130,15 @@ final class TablePublication {
         return change.getMetadata().size();
     }
 
+    /** Includes the copy that {@link #buildChange} makes. */
+    long estimateHeapBytes() {
+        return TABLE_BYTES
+                + (long) BLOCK_BYTES * (countBlocks() + 2 * countMarkedBlocks())
+                + 2L * Integer.BYTES * markedRowCount
+                + countMetadataBytes()
+                + insertions.estimateHeapBytes();
+    }
+
     /** Returns whether a new plan would keep the appends that this one conflicts with. */
     boolean isOutdated(IndexView view, Lineage parent) {
         return change.getTruncate() && !hasNewMetadata() && isChangedInParent(view, parent);
@@ -154,15 +163,13 @@ final class TablePublication {
 
     /**
      * Returns the change for the latest version of {@code parent}, or the reason of a conflict to {@code conflict}. The commit itself
-     * checks each removed and each marked block (R60).
+     * checks each removed and each marked block (R60), but not the metadata, which this compares.
      */
     TableChange buildChange(IndexView view, Lineage parent, Function<String, FailureException> conflict) {
         if (!parent.forTable(parentKey).containsVersion(forkVersion)) {
             throw conflict.apply("table '" + table + "' was restored to a version that lacks the fork version");
         }
-        TableDefinition current = Tables.findDefinition(view, parentKey, parent);
-        ByteString metadata =
-                current == null ? ByteString.EMPTY : Tables.readMetadata(view, parentKey, current, parent);
+        TableDefinition current = replaceMetadataByHash(Tables.findDefinition(view, parentKey, parent));
         if (forked != null
                 && (current == null
                         || current.getCreatedVersion() != forked.getCreatedVersion()
@@ -170,29 +177,34 @@ final class TablePublication {
                         || current.getFirstBlockId() != forked.getFirstBlockId())) {
             throw conflict.apply("table '" + table + "' was dropped or truncated");
         }
-        if (current != null
-                && !hasMetadata(current, metadata, forked, forkedMetadata)
-                && !hasMetadata(current, metadata, latest, latestMetadata)) {
+        if (current != null && !hasSameMetadata(current, forked) && !hasSameMetadata(current, latest)) {
             throw conflict.apply("table '" + table + "' has got another schema or other metadata");
         }
         if ((change.getDrop() || change.getTruncate()) && isChangedInParent(view, parent)) {
             throw conflict.apply(
                     "table '" + table + "' has changed, and the branch has dropped it or replaced its schema");
         }
-        TableChange.Builder result =
-                change.clone().setExpectedMetadata(metadata).setStagedBlockCount(addedIds.size());
+        TableChange.Builder result = change.clone().setStagedBlockCount(addedIds.size());
         insertions.declareInsertion(result);
         return result.build();
     }
 
     private boolean hasNewMetadata() {
-        return latest != null && !hasMetadata(latest, latestMetadata, forked, forkedMetadata);
+        return latest != null && !hasSameMetadata(latest, forked);
     }
 
-    private static boolean hasMetadata(
-            TableDefinition table, ByteString metadata, @Nullable TableDefinition other, ByteString otherMetadata) {
+    private static @Nullable TableDefinition replaceMetadataByHash(@Nullable TableDefinition table) {
+        return table == null || table.getMetadataVersion() != 0
+                ? table
+                : table.toBuilder()
+                        .clearMetadata()
+                        .setMetadataHash(Tables.hashMetadata(table.getMetadata()))
+                        .build();
+    }
+
+    private static boolean hasSameMetadata(TableDefinition table, @Nullable TableDefinition other) {
         return other != null
-                && metadata.equals(otherMetadata)
+                && table.getMetadataHash().equals(other.getMetadataHash())
                 && table.getMetadataRequired() == other.getMetadataRequired();
     }
 

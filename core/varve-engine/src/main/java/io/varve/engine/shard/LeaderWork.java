@@ -3,6 +3,7 @@ package io.varve.engine.shard;
 import io.varve.engine.catalog.Publisher;
 import io.varve.engine.catalog.RemovalPreloader;
 import io.varve.engine.flow.AdmissionQueue;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.index.IndexView;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.EpochPosition;
@@ -37,12 +38,15 @@ final class LeaderWork extends RequestWork {
 
     private long queueMillis;
 
-    LeaderWork(AdmissionQueue queue, ShardRole role, Request request) {
+    LeaderWork(AdmissionQueue queue, ShardRole role, Request request, MemoryPool memoryPool) {
         super(queue, role, request);
 
         isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         preloader = RemovalPreloader.createIfNeeded(request);
-        publisher = request.hasPublishBranch() ? new Publisher(request) : null;
+        publisher = request.hasPublishBranch() ? new Publisher(request, memoryPool) : null;
+        if (publisher != null) {
+            reply.thenRun(publisher::releaseMemory);
+        }
     }
 
     @Override

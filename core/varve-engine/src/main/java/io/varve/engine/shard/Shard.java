@@ -114,12 +114,12 @@ public final class Shard {
                         .build());
             }
         }
-        return new LeaderWork(queue, role, request).submit();
+        return new LeaderWork(queue, role, request, context.memoryPool()).submit();
     }
 
     /** Returns the response that would now shed {@code request}, or null. A caller asks before costly work on a request. */
     public @Nullable Response findShedResponse(Request request) {
-        return new LeaderWork(queue, role, request).findShedResponse();
+        return new LeaderWork(queue, role, request, context.memoryPool()).findShedResponse();
     }
 
     /** Answers a validated read from the store alone. The answer includes every commit acknowledged before the call. */

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SelectionListTest {
-    private final SelectionList selections = new SelectionList(new SelectionList.Budget());
+    private final SelectionList selections = new SelectionList(new SelectionList.Budget(Long.MAX_VALUE));
 
     @Test
     void unitedNeighborsKeepTheirHashes() {
