@@ -8,4 +8,4 @@
 
 **Fix.** It parses such a read on a worker thread, like a large commit, and reserves its objects until the response. Filters report their work to the task's meter. The scan before parsing has a limit on the depth.
 
-**Test.** `RpcTest.carriesReadsWithManyFieldsOrBytes` and `rejectsDeeplyNestedMessages`.
+**Test.** `RpcTest.carriesReadsWithManyFieldsOrBytes` and `rejectsDeeplyNestedMessages`, and `python/tests/test_limits.py`.

@@ -110,6 +110,12 @@ def test_deletes_from_full_blocks(database: varve.Database) -> None:
     assert results == [1] * CALL_COUNT
 
 
+def test_rewrites_of_large_rows(database: varve.Database) -> None:
+    table = database.get_table("t")
+    table.upsert({"id": range(240), "photo": [os.urandom(100_000) for _ in range(240)]}, key=["id"])
+    assert table.delete("id % 30 = 0").deleted_row_count == 8
+
+
 def test_scan_of_narrow_rows(database: varve.Database) -> None:
     database.get_table("t").append({"id": create_range(0, 8_000_000)})
     assert database.sql("SELECT sum(id)::BIGINT AS total FROM t").to_arrow()["total"][0].as_py() == 31_999_996_000_000

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import threading
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Coroutine, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
@@ -36,7 +36,9 @@ _MAX_KEY_BYTES = 32 << 20
 _MAX_DECLARED_ROW_COUNT = 50_000
 _MAX_MOVE_COUNT = 4096
 _MAX_MOVE_ENTRY_COUNT = 1_000_000
+# These limit the blocks of a commit, and those of each batch.
 _MAX_INLINE_BYTES = 4 << 20
+_MAX_INLINE_CONTENT_BYTES = 64 << 20
 _MAX_INLINE_BLOCK_COUNT = 500
 # Half of a full block. A compaction replaces only smaller ones, unless they have many marks.
 _SMALL_BLOCK_BYTES = 1_800_000
@@ -44,6 +46,34 @@ _SMALL_BLOCK_BYTES = 1_800_000
 
 def _identify_copy(removal: BlockRemoval) -> bytes:
     return removal.SerializeToString(deterministic=True)
+
+
+def _split_blocks(blocks: list[NewBlock]) -> list[list[NewBlock]]:
+    """Returns consecutive groups, each of which a node with the smallest heap accepts in one request."""
+    groups: list[list[NewBlock]] = []
+    byte_count = content_bytes = 0
+    for block in blocks:
+        byte_count += block.ByteSize()
+        content_bytes += block.uncompressed_size
+        if (
+            not groups
+            or byte_count > _MAX_INLINE_BYTES
+            or content_bytes > _MAX_INLINE_CONTENT_BYTES
+            or len(groups[-1]) == _MAX_INLINE_BLOCK_COUNT
+        ):
+            groups.append([])
+            byte_count, content_bytes = block.ByteSize(), block.uncompressed_size
+        groups[-1].append(block)
+    return groups
+
+
+async def _gather_responses(calls: Iterable[Coroutine[object, object, Response]]) -> list[Response]:
+    tasks = [asyncio.create_task(call) for call in calls]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 class Rewrite(Change):
@@ -176,7 +206,7 @@ class Rewrite(Change):
                 requests = [
                     Request(encode_rows=EncodeRows(table_metadata=state.metadata, rows=chunk)) for chunk in group
                 ]
-                for response in await self._send_reads(requests):
+                for response in await _gather_responses(map(self._send_read, requests)):
                     self._new_metadata = response.encoded_rows.new_table_metadata
                     self._new_block_count += len(response.encoded_rows.blocks)
                     self._omitted_fields.update(response.encoded_rows.omitted_fields)
@@ -266,7 +296,7 @@ class Rewrite(Change):
             for start in range(0, len(names), _CONCURRENCY):
                 group = names[start : start + _CONCURRENCY]
                 copies = [CopyRows(version=state.version, table=self._table, removal=needed[name]) for name in group]
-                responses = await self._send_reads([Request(copy_rows=copy) for copy in copies])
+                responses = await _gather_responses(self._send_read(Request(copy_rows=copy)) for copy in copies)
                 for name, response in zip(group, responses, strict=True):
                     self._pending_copies[name] = response.encoded_rows.blocks
                     # A view of the response would keep its blocks in memory.
@@ -276,27 +306,24 @@ class Rewrite(Change):
                     self._copy_row_counts[name] = [int.from_bytes(block.metadata[4:8]) for block in blocks]
                 await self._stage_excess_blocks()
             if self._handle is not None and not is_small and names:
-                await self._stage_excess_blocks(max_bytes=0)
-
-    async def _send_reads(self, requests: list[Request]) -> list[Response]:
-        tasks = [asyncio.create_task(self._send_read(request)) for request in requests]
-        try:
-            return await asyncio.gather(*tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
+                await self._stage_excess_blocks(max_group_count=0)
 
     def _list_pending_blocks(self) -> list[NewBlock]:
         return [*self._pending_rows, *itertools.chain.from_iterable(self._pending_copies.values())]
 
-    async def _stage_excess_blocks(self, max_bytes: int = _MAX_INLINE_BYTES) -> None:
+    async def _stage_excess_blocks(self, max_group_count: int = 1) -> None:
         blocks = self._list_pending_blocks()
-        if sum(block.ByteSize() for block in blocks) <= max_bytes and len(blocks) <= _MAX_INLINE_BLOCK_COUNT:
+        groups = _split_blocks(blocks)
+        if len(groups) <= max_group_count:
             return
         self._handle = self._handle or await self._begin_transaction()
-        batch = Batch(index=self._batch_count, changes=[TableChange(table=self._table, added_blocks=blocks)])
-        await self._send_transaction_call(Request(stage_batch=StageBatch(transaction=self._handle, batch=batch)))
-        self._batch_count += 1
+        batches = [
+            Batch(index=index, changes=[TableChange(table=self._table, added_blocks=group)])
+            for index, group in enumerate(groups, self._batch_count)
+        ]
+        requests = [Request(stage_batch=StageBatch(transaction=self._handle, batch=batch)) for batch in batches]
+        await _gather_responses(map(self._send_transaction_call, requests))
+        self._batch_count += len(batches)
         for block in blocks:
             add_staged_block(self._staged, block)
         self._staged_copies.extend(self._pending_copies)
