@@ -19,6 +19,7 @@ import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
@@ -84,6 +85,9 @@ final class VarveTable implements SupportsRead, SupportsWrite {
 
     @Override
     public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+        if (properties.containsKey(TableCatalog.PROP_PROVIDER)) {
+            WriteSchema.checkNoConstraints(schema);
+        }
         return new VarveWrite(SourceOptions.parse(properties, info.options()), schema, info, false, this::reloadViews);
     }
 

@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
@@ -34,6 +35,21 @@ final class WriteSchema {
             return query;
         }
         return renameFields(query, write.tableSchema());
+    }
+
+    /** Spark applies the constraints of {@code CREATE TABLE} only together with its own casts, and Varve stores none. */
+    static void checkNoConstraints(StructType declared) {
+        for (StructField field : declared.fields()) {
+            checkArgument(
+                    field.dataType().asNullable().equals(field.dataType())
+                            && field.nullable()
+                            && field.getCurrentDefaultValue().isEmpty()
+                            && !CharVarcharUtils.hasCharVarchar(field.dataType())
+                            && CharVarcharUtils.getRawType(field.metadata()).isEmpty(),
+                    "Column '%s' is declared with DEFAULT, NOT NULL or a length, which a write to Varve does not apply."
+                            + " Name the table again without them",
+                    field.name());
+        }
     }
 
     /** No interface of a sink says how columns match, so this reads the plan. */

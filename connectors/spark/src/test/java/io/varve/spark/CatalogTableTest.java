@@ -9,6 +9,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses the table {@code t} under the name {@code listed} of Spark's catalog. */
 class CatalogTableTest extends SparkTestBase {
@@ -93,6 +94,15 @@ class CatalogTableTest extends SparkTestBase {
                 .map(row -> row.get(0))
                 .containsExactly("1 0.1 1", "2", "3 30.0", "4 40.0 2", "5 50.0", "6 60.0");
         assertRefused(() -> spark.runQuery("INSERT INTO listed VALUES (7)"), "has 1 values for the 3 columns");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STRING DEFAULT 'none'", "STRING NOT NULL", "VARCHAR(2)", "CHAR(3)"})
+    void insertIgnoresNoDeclaredConstraint(String declaration) {
+        varve.appendRows("t", "SELECT 1 AS id, 'no' AS note");
+        createTable("(id INT, note " + declaration + ")", varve.getOptions("t"));
+        assertRefused(() -> spark.runQuery("INSERT INTO listed (id) VALUES (2)"), "Column 'note' is declared with");
+        assertThat(spark.runQuery("SELECT id FROM listed")).containsExactly(List.of("1"));
     }
 
     @Test
