@@ -105,6 +105,9 @@ class InterruptedCommandTest extends TableCommandTestBase {
                 "cat",
                 "head -c 20000000 /dev/zero; false",
                 "cat <(echo 2; false)",
+                "cat <(echo 2; exit 1)",
+                "cat <(false && echo 2)",
+                "cat <(false) || exit 1",
                 "echo 2 > >(cat; sleep 0.2; false)"
             })
     void failedProducerCommitsNothing(String ending) throws Exception {

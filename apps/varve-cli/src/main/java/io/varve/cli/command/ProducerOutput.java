@@ -19,17 +19,21 @@ public final class ProducerOutput extends InputStream {
      *   <li>Without errexit and pipefail, a failure in {@code dump | filter} or in {@code dump; dump} could exit with 0.
      *   <li>A stdin that cannot be read fails a filter, which would pass on an incomplete pipe, or an empty input.
      *   <li>The JDK closes stdout when bash exits, although a child such as {@code >(gunzip)} may still write. cat waits for all.
-     *   <li>bash discards the exit code of such a substitution, but runs the trap in it.
+     *   <li>bash discards the exit code of such a substitution, but runs the ERR trap in it. That trap misses {@code exit}, and
+     *       the left side of {@code &&} or {@code ||}, so the inherited DEBUG trap gives each subshell an EXIT trap too.
      * </ul>
      */
     private static final String SCRIPT = """
-            set -o errexit -o pipefail -o errtrace
+            set -o errexit -o pipefail -o errtrace -o functrace
             shopt -s inherit_errexit 2>/dev/null || true
             exec 0>/dev/null
             varve_exit_code=0
             trap 'varve_exit_code=1' USR1
+            varve_fail() { kill -s USR1 $$ 2>/dev/null; }
             {
-                trap 'case $- in *e*) kill -s USR1 $$ 2>/dev/null ;; esac' ERR
+                trap 'case $- in *e*) varve_fail ;; esac' ERR
+                varve_depth=$BASH_SUBSHELL
+                trap '((BASH_SUBSHELL == varve_depth)) || { varve_depth=$BASH_SUBSHELL; trap "((\\$? == 0)) || varve_fail" EXIT; }' DEBUG
                 eval "shift; $1"
             } | command -p cat
             exit "$varve_exit_code"
