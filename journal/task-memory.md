@@ -35,6 +35,19 @@ assertion, but a new dimension of input needs a workload.
 
 The mark on a task's requests is an unknown protobuf field. Nodes discard those when they parse a request, so neither a tenant nor a peer can set it, and a forwarded request loses it.
 
+## 100 million rows
+
+One node with the default heap, a Python client with a timeout of 600 s, and three integer columns. These are single runs on a shared machine with two to three runnable threads for each core.
+The ordered upsert took 58 s in two other runs.
+
+| Call | Seconds | Peak of `table_work`, MiB | Slowest commit of another database, ms |
+|---|---|---|---|
+| Upsert of 1,000 random keys | 5 | 11 | 40 |
+| `ORDER BY id DESC LIMIT 1` | 0.6 | 7 | 20 |
+| Ordered upsert of 1,000 keys that match all rows | 101 | 89 | 70 |
+| Delete of every hundredth row | 16 | 179 | 40 |
+| The changed rows of that delete | 121 | 148 | 120 |
+
 ## Wrong guesses
 
 - A stage of its own was not enough. The stream had reserved 4 MiB for the response of each waiting plan, and the leader then shed the plan's listing for lack of that stage. Plans now reserve for their
@@ -45,5 +58,5 @@ The mark on a task's requests is an unknown protobuf field. Nodes discard those 
 
 ## What stays
 
-- One version's changed rows are planned in one request, so the time grows with the rows that an undeclared delete copied, and the caller's timeout must cover it.
+- An upsert, and one version's changed rows, are each planned in one request on one thread. Two of the calls above therefore exceed Python's default timeout of 30 s.
 - A single task may use what other stages are guaranteed and leave unused. If they then take it, the pool exceeds its capacity until the task ends.
