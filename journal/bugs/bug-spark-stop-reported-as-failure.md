@@ -12,7 +12,7 @@ Spark stops a stream by an interrupt, and recognizes only the JDK's exceptions f
 
 ## Fix
 
-The source and the sink convert the client's exception if the thread is interrupted.
+The source and the sink convert the client's exception if the thread is interrupted. So they do for the error of a commit that the interrupt cancelled, which an independent test found missing.
 
 ## Test
 

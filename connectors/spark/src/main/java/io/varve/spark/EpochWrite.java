@@ -42,7 +42,7 @@ final class EpochWrite implements StreamingWrite {
     public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
         try {
             open = new OpenWrite(write, write.info().schema());
-        } catch (VarveException e) {
+        } catch (VarveException | TableException e) {
             throw Interrupts.convertException(e);
         }
         return open.createWriterFactory(/* hashesRows= */ true);
@@ -70,7 +70,7 @@ final class EpochWrite implements StreamingWrite {
             } catch (OffsetConflictException e) {
                 checkRepeatedEpoch(database, epochId, digest);
             }
-        } catch (VarveException e) {
+        } catch (VarveException | TableException e) {
             throw Interrupts.convertException(e);
         }
     }

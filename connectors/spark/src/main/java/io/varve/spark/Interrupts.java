@@ -1,6 +1,5 @@
 package io.varve.spark;
 
-import io.varve.client.VarveException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 
@@ -9,7 +8,7 @@ final class Interrupts {
     private Interrupts() {}
 
     /** The client keeps the thread's interrupt status when it ends a call. */
-    static RuntimeException convertException(VarveException exception) {
+    static RuntimeException convertException(RuntimeException exception) {
         if (!Thread.currentThread().isInterrupted()) {
             return exception;
         }

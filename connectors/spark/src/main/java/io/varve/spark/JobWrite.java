@@ -40,12 +40,6 @@ final class JobWrite implements BatchWrite {
     public void commit(WriterCommitMessage[] results) {
         try (OpenWrite committed = requireNonNull(open)) {
             CommitResult result = committed.commitResults(results, WriteOptions.DEFAULT);
-            try {
-                write.commitListener().run();
-            } catch (RuntimeException e) {
-                // A failure would deny the commit.
-                LOGGER.warn("The views of {} still show the version before the write", write, e);
-            }
             if (result.undone()) {
                 LOGGER.warn(
                         "The write to {} was committed as version {}, but a restore, a drop or a truncation has removed its rows since",

@@ -20,6 +20,8 @@ public final class VarveSource implements DataSourceRegister, SessionConfigSuppo
     /** Keeps a commit between {@link #inferSchema} and {@link #getTable} from changing the schema. */
     private @Nullable SourceTable inferredTable;
 
+    private boolean isLoaded;
+
     @Override
     public String shortName() {
         return "varve";
@@ -42,6 +44,13 @@ public final class VarveSource implements DataSourceRegister, SessionConfigSuppo
         return inferredTable.describeSchema();
     }
 
+    /** Spark calls this for a load, even with a given schema, and for neither a save nor a table that its catalog has. */
+    @Override
+    public Transform[] inferPartitioning(CaseInsensitiveStringMap options) {
+        isLoaded = true;
+        return new Transform[0];
+    }
+
     @Override
     public Table getTable(StructType schema, Transform[] partitioning, Map<String, String> properties) {
         CaseInsensitiveStringMap allProperties = addSessionDefaults(properties);
@@ -56,13 +65,14 @@ public final class VarveSource implements DataSourceRegister, SessionConfigSuppo
                     inferredTable != null && inferredTable.options().equals(options)
                             ? inferredTable
                             : SourceTable.open(options);
-            return new VarveTable(tableProperties, schema, () -> source, /* isMissing= */ false);
+            return new VarveTable(tableProperties, schema, () -> source, /* isMissing= */ false, isLoaded);
         } catch (RuntimeException e) {
             // Only a scan reports this, because a write can create the table, and DROP TABLE needs none.
             Supplier<SourceTable> failure = () -> {
                 throw e;
             };
-            return new VarveTable(tableProperties, schema, failure, /* isMissing= */ e instanceof NotFoundException);
+            return new VarveTable(
+                    tableProperties, schema, failure, /* isMissing= */ e instanceof NotFoundException, isLoaded);
         }
     }
 

@@ -10,19 +10,17 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 import org.apache.spark.sql.types.StructType;
 
-/**
- * The settings of a batch write, or of one epoch of a stream.
- *
- * @param tableSchema the columns that Spark knows of the table
- * @param commitListener runs after a batch write has committed
- */
-record VarveWrite(
-        SourceOptions options,
-        StructType tableSchema,
-        LogicalWriteInfo info,
-        boolean truncatesTable,
-        Runnable commitListener)
+/** The settings of a batch write, or of one epoch of a stream. */
+record VarveWrite(SourceOptions options, Target target, LogicalWriteInfo info, boolean truncatesTable)
         implements SupportsTruncate, Write {
+    /**
+     * The table as Spark knows it.
+     *
+     * @param isMissing whether the write will create it
+     * @param isLoaded whether it is that of a DataFrame, which keeps its version and the default options of its load
+     */
+    record Target(StructType schema, boolean isMissing, boolean isLoaded) {}
+
     VarveWrite {
         checkArgument(
                 options.version() == null && options.fromVersion() == null && !options.readsChanges(),
@@ -31,7 +29,7 @@ record VarveWrite(
 
     @Override
     public WriteBuilder truncate() {
-        return new VarveWrite(options, tableSchema, info, true, commitListener);
+        return new VarveWrite(options, target, info, true);
     }
 
     @Override
@@ -41,6 +39,9 @@ record VarveWrite(
 
     @Override
     public BatchWrite toBatch() {
+        checkArgument(
+                !target.isLoaded(),
+                "A view of a DataFrame reads one version, so it takes no INSERT. Name the table with CREATE TABLE, or use save()");
         return new JobWrite(this);
     }
 

@@ -30,11 +30,19 @@ final class WriteSchema {
     /** Returns the query's types, under the names of their columns in the table. The write's job must be running on this thread. */
     static StructType resolveColumns(VarveWrite write) {
         StructType query = write.info().schema();
-        if (DataType.equalsIgnoreNullability(query, write.tableSchema())
-                || findCommand(write).isByName()) {
+        StructType declared = write.target().schema();
+        if (DataType.equalsIgnoreNullability(query, declared)) {
             return query;
         }
-        return renameFields(query, write.tableSchema());
+        StructType named = findCommand(write).isByName() ? query : renameFields(query, declared);
+        checkArgument(
+                !write.target().isMissing() || DataType.equalsIgnoreNullability(named, declared),
+                "Table %s does not exist, and the insert would create it with the columns (%s) instead of (%s). Create it first,"
+                        + " or give each column a value of its type",
+                write,
+                named.toDDL(),
+                declared.toDDL());
+        return named;
     }
 
     /** Spark applies the constraints of {@code CREATE TABLE} only together with its own casts, and Varve stores none. */

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchTest extends SparkTestBase {
     private static final String ALL_ROWS = "SELECT * FROM t ORDER BY id";
@@ -40,14 +42,14 @@ class BatchTest extends SparkTestBase {
     }
 
     @Test
-    void viewKeepsItsVersionUntilItIsWritten() {
+    void viewKeepsItsVersion() {
         varve.appendRows("t", "SELECT 1 AS id");
         varve.database.createTag("first", 1);
         spark.loadTable("t", varve.getOptions("t"));
         varve.appendRows("t", "SELECT 2 AS id");
         assertThat(spark.runQuery("SELECT sum(id) FROM t")).containsExactly(List.of("1"));
-        spark.runQuery("INSERT INTO t VALUES (4)");
-        assertThat(spark.runQuery("SELECT sum(id) FROM t")).containsExactly(List.of("7"));
+        spark.writeRows("SELECT 4 AS id", "append", varve.getOptions("t"));
+        assertThat(spark.runQuery("SELECT sum(id) FROM t")).containsExactly(List.of("1"));
 
         for (Map.Entry<String, String> sum : Map.of("2", "3", "first", "1").entrySet()) {
             spark.loadTable("t", varve.getOptions("t", "version", sum.getKey()));
@@ -58,15 +60,13 @@ class BatchTest extends SparkTestBase {
         assertRefused(() -> spark.loadTable("t", varve.getOptions("t", "version", "2")), "VersionExpiredException");
     }
 
-    @Test
-    void insertIntoAViewLeavesTheFramesBehindIt() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "id INT"})
+    void viewTakesNoInsert(String schema) {
         varve.appendRows("t", "SELECT 1 AS id");
-        spark.loadTable("t", varve.getOptions("t"));
-        spark.runCommand("save-frame", "before", "SELECT * FROM t");
-        spark.runQuery("INSERT OVERWRITE t VALUES (2)");
-        spark.runQuery("INSERT INTO t VALUES (4)");
-        assertThat(spark.runQuery("SELECT sum(id) FROM t")).containsExactly(List.of("6"));
-        assertThat(spark.runQuery("SELECT sum(id) FROM before")).containsExactly(List.of("1"));
+        spark.loadTable("t", schema, varve.getOptions("t"));
+        assertRefused(() -> spark.runQuery("INSERT OVERWRITE t VALUES (2)"), "takes no INSERT");
+        assertRefused(() -> spark.runQuery("INSERT INTO t VALUES (4)"), "takes no INSERT");
     }
 
     @Test
@@ -247,10 +247,12 @@ class BatchTest extends SparkTestBase {
         options.put("token", token);
         spark.loadTable("t", options);
         assertThat(spark.runQuery("SELECT * FROM t")).containsExactly(List.of("1"));
-        assertThat(spark.runQuery("EXPLAIN EXTENDED INSERT INTO t SELECT * FROM t")
+        spark.runQuery("CREATE TABLE with_token USING varve OPTIONS (" + formatOptions(options) + ")");
+        assertThat(spark.runQuery("EXPLAIN EXTENDED INSERT INTO with_token SELECT * FROM t")
                         .toString())
                 .contains("BatchScan")
                 .doesNotContain(token);
+        spark.runQuery("DROP TABLE with_token");
     }
 
     private long measureBytes(String sql) {

@@ -1,6 +1,5 @@
 package io.varve.spark;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -108,14 +107,13 @@ class CatalogTableTest extends SparkTestBase {
     @Test
     void newTableGetsTheDeclaredColumns() {
         createTable("(id BIGINT, note STRING)", varve.getOptions("t"));
-        spark.runQuery("INSERT INTO listed (id) VALUES (1)");
+        assertRefused(() -> spark.runQuery("INSERT INTO listed VALUES (1.9, 'a')"), "does not exist");
+        spark.runQuery("INSERT INTO listed VALUES (1L, NULL::STRING)");
         assertThat(varve.runQuery("SELECT typeof(id), count(note) FROM t GROUP BY 1"))
                 .containsExactly(List.of("BIGINT", "0"));
     }
 
     private static void createTable(String columns, Map<String, String> options) {
-        spark.runQuery(options.entrySet().stream()
-                .map(option -> "%s '%s'".formatted(option.getKey(), option.getValue()))
-                .collect(joining(", ", "CREATE TABLE listed " + columns + " USING varve OPTIONS (", ")")));
+        spark.runQuery("CREATE TABLE listed " + columns + " USING varve OPTIONS (" + formatOptions(options) + ")");
     }
 }

@@ -9,6 +9,8 @@ import io.varve.simulator.LatencyProfile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,6 +56,12 @@ abstract class SparkTestBase {
 
     TestDatabase createDatabase() {
         return new TestDatabase(cluster, directory);
+    }
+
+    static String formatOptions(Map<String, String> options) {
+        return options.entrySet().stream()
+                .map(option -> "%s '%s'".formatted(option.getKey(), option.getValue()))
+                .collect(Collectors.joining(", "));
     }
 
     /** {@code sql} must be valid in both dialects, and name only the table {@code t}. */

@@ -117,7 +117,6 @@ public final class DriverMain {
                         .load()
                         .createOrReplaceTempView(command.name());
             }
-            case "save-frame" -> spark.sql(command.text()).createOrReplaceTempView(command.name());
             case "load-stream" ->
                 spark.readStream()
                         .format(command.format())
