@@ -166,28 +166,39 @@ class ReleaseEstimatePage(_message.Message):
     def __init__(self, horizon: _Optional[int] = ..., version_count: _Optional[int] = ..., tagged_version_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., continuation: _Optional[bytes] = ..., observed_version: _Optional[int] = ..., import_id: _Optional[int] = ...) -> None: ...
 
 class GetErasure(_message.Message):
-    __slots__ = ("with_retained", "expedited_position")
+    __slots__ = ("with_retained", "expedited_position", "scope")
+    class Scope(_message.Message):
+        __slots__ = ("log_position", "horizon")
+        LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
+        HORIZON_FIELD_NUMBER: _ClassVar[int]
+        log_position: int
+        horizon: int
+        def __init__(self, log_position: _Optional[int] = ..., horizon: _Optional[int] = ...) -> None: ...
     WITH_RETAINED_FIELD_NUMBER: _ClassVar[int]
     EXPEDITED_POSITION_FIELD_NUMBER: _ClassVar[int]
+    SCOPE_FIELD_NUMBER: _ClassVar[int]
     with_retained: bool
     expedited_position: int
-    def __init__(self, with_retained: bool = ..., expedited_position: _Optional[int] = ...) -> None: ...
+    scope: GetErasure.Scope
+    def __init__(self, with_retained: bool = ..., expedited_position: _Optional[int] = ..., scope: _Optional[_Union[GetErasure.Scope, _Mapping]] = ...) -> None: ...
 
 class ErasureStatus(_message.Message):
-    __slots__ = ("log_position", "pending_position", "retained", "is_dropped", "blocking_tables", "blocking_branches")
+    __slots__ = ("log_position", "pending_position", "retained", "is_dropped", "blocking_tables", "blocking_branches", "horizon")
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     PENDING_POSITION_FIELD_NUMBER: _ClassVar[int]
     RETAINED_FIELD_NUMBER: _ClassVar[int]
     IS_DROPPED_FIELD_NUMBER: _ClassVar[int]
     BLOCKING_TABLES_FIELD_NUMBER: _ClassVar[int]
     BLOCKING_BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    HORIZON_FIELD_NUMBER: _ClassVar[int]
     log_position: int
     pending_position: int
     retained: RetainedVersionsDescriptor
     is_dropped: bool
     blocking_tables: _containers.RepeatedScalarFieldContainer[str]
     blocking_branches: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, log_position: _Optional[int] = ..., pending_position: _Optional[int] = ..., retained: _Optional[_Union[RetainedVersionsDescriptor, _Mapping]] = ..., is_dropped: bool = ..., blocking_tables: _Optional[_Iterable[str]] = ..., blocking_branches: _Optional[_Iterable[str]] = ...) -> None: ...
+    horizon: int
+    def __init__(self, log_position: _Optional[int] = ..., pending_position: _Optional[int] = ..., retained: _Optional[_Union[RetainedVersionsDescriptor, _Mapping]] = ..., is_dropped: bool = ..., blocking_tables: _Optional[_Iterable[str]] = ..., blocking_branches: _Optional[_Iterable[str]] = ..., horizon: _Optional[int] = ...) -> None: ...
 
 class RetainedVersionsDescriptor(_message.Message):
     __slots__ = ("horizon", "latest_version", "tags")
@@ -198,3 +209,9 @@ class RetainedVersionsDescriptor(_message.Message):
     latest_version: int
     tags: _containers.RepeatedCompositeFieldContainer[TagDescriptor]
     def __init__(self, horizon: _Optional[int] = ..., latest_version: _Optional[int] = ..., tags: _Optional[_Iterable[_Union[TagDescriptor, _Mapping]]] = ...) -> None: ...
+
+class PauseMarks(_message.Message):
+    __slots__ = ("resume",)
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    resume: bool
+    def __init__(self, resume: bool = ...) -> None: ...

@@ -17,6 +17,7 @@ import io.varve.protocol.v1.GetTransaction;
 import io.varve.protocol.v1.ListBranches;
 import io.varve.protocol.v1.ListHistory;
 import io.varve.protocol.v1.ListHolds;
+import io.varve.protocol.v1.PauseMarks;
 import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -339,6 +340,23 @@ public final class Database {
     /** Ends the hold {@code name}, if it exists. */
     public void deleteHold(String name) {
         startMutation(Request.newBuilder().setDeleteHold(DeleteHold.newBuilder().setName(name)), response -> name)
+                .awaitResult();
+    }
+
+    /**
+     * Makes the commits that {@linkplain CommitBuilder#markRows mark rows} wait until {@link #resumeMarks}, or for up to 10 s. {@code
+     * io.varve.table.MarkedRows} calls it if upserts mark rows as fast as it removes them.
+     */
+    public void pauseMarks() {
+        sendPause(PauseMarks.newBuilder());
+    }
+
+    public void resumeMarks() {
+        sendPause(PauseMarks.newBuilder().setResume(true));
+    }
+
+    private void sendPause(PauseMarks.Builder pause) {
+        startMutation(Request.newBuilder().setPauseMarks(pause), Response::getReceipt)
                 .awaitResult();
     }
 

@@ -9,10 +9,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The removal from the object store of the versions that were expired or dropped before {@link Database#getErasure}.
- * Later expiries do not extend it, unless they leave a {@linkplain #listBlockingTables blocking table}. Thread-safe.
+ * Later expiries do not extend it. Thread-safe.
  */
 public final class Erasure {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -75,17 +76,13 @@ public final class Erasure {
      * the versions that have them.
      */
     public List<String> listBlockingTables() {
-        return database.startRead(
-                        Request.newBuilder().setGetErasure(GetErasure.getDefaultInstance()),
-                        response -> List.copyOf(response.getErasure().getBlockingTablesList()))
+        return startQuery(GetErasure.newBuilder(), status -> List.copyOf(status.getBlockingTablesList()))
                 .awaitResult();
     }
 
     /** Asks the cluster for the branches that keep the erasure from completing, because they retain an expired version. Drop them. */
     public List<String> listBlockingBranches() {
-        return database.startRead(
-                        Request.newBuilder().setGetErasure(GetErasure.getDefaultInstance()),
-                        response -> List.copyOf(response.getErasure().getBlockingBranchesList()))
+        return startQuery(GetErasure.newBuilder(), status -> List.copyOf(status.getBlockingBranchesList()))
                 .awaitResult();
     }
 
@@ -116,10 +113,21 @@ public final class Erasure {
     }
 
     private Call<Boolean> startCheck(GetErasure.Builder check) {
+        return startQuery(
+                check,
+                status -> status.getBlockingTablesCount() == 0
+                        && (!status.hasPendingPosition()
+                                || status.getPendingPosition() > initialStatus.getLogPosition()));
+    }
+
+    private <T> Call<T> startQuery(GetErasure.Builder query, Function<ErasureStatus, T> decoder) {
+        // A node of release 0.5.0 reports no horizon, and a later leader must not take that for zero.
+        if (initialStatus.hasHorizon()) {
+            query.getScopeBuilder()
+                    .setLogPosition(initialStatus.getLogPosition())
+                    .setHorizon(initialStatus.getHorizon());
+        }
         return database.startRead(
-                Request.newBuilder().setGetErasure(check),
-                response -> response.getErasure().getBlockingTablesCount() == 0
-                        && (!response.getErasure().hasPendingPosition()
-                                || response.getErasure().getPendingPosition() > initialStatus.getLogPosition()));
+                Request.newBuilder().setGetErasure(query), response -> decoder.apply(response.getErasure()));
     }
 }

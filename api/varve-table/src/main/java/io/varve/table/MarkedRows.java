@@ -22,8 +22,14 @@ public final class MarkedRows {
     /** A compaction rewrites a full block once this fraction of its rows is marked. */
     private static final int COMPACTED_SHARE_DIVISOR = 8;
 
+    /** A pause that ends before its pass still leaves fewer marks for the next one. */
+    private static final int MAX_PAUSE_COUNT = 3;
+
     /** The tables with marked rows in one version, and the number of their blocks that have any. */
     private record Survey(OptionalLong version, List<String> tables, long blockCount) {}
+
+    /** {@code isComplete} tells whether {@code version} has no marked row. */
+    private record Removal(OptionalLong version, boolean isComplete) {}
 
     private MarkedRows() {}
 
@@ -40,16 +46,30 @@ public final class MarkedRows {
 
     /**
      * Applies the marks of all typed tables, in one new version if they are in at most {@link #MAX_REWRITTEN_BLOCKS} blocks. It
-     * repeats that for the marks of concurrent upserts while each pass halves their blocks.
+     * repeats that for the marks of concurrent upserts while each pass halves their blocks. If marks remain, it {@linkplain
+     * Database#pauseMarks pauses} those upserts for the last passes.
      *
      * @return the version from which an {@linkplain io.varve.client.ExpiryRule#withObservedVersion expiry should count}, or empty if the database has never had a mark
      */
     public static OptionalLong removeAllRows(Database database, String message) {
+        Removal removal = rewriteWhileHalving(database, message);
+        for (int count = 0; !removal.isComplete && count < MAX_PAUSE_COUNT; count++) {
+            database.pauseMarks();
+            try {
+                removal = rewriteWhileHalving(database, message);
+            } finally {
+                database.resumeMarks();
+            }
+        }
+        return removal.version;
+    }
+
+    private static Removal rewriteWhileHalving(Database database, String message) {
         OptionalLong version = OptionalLong.empty();
         for (long maxBlockCount = Long.MAX_VALUE; ; ) {
             Survey survey = database.readLatestVersion(MarkedRows::surveyTables);
             if (survey.blockCount == 0 || survey.blockCount > maxBlockCount) {
-                return survey.blockCount == 0 ? survey.version : version;
+                return new Removal(survey.blockCount == 0 ? survey.version : version, survey.blockCount == 0);
             }
             RewriteResult result = removeRows(database, survey.tables, WriteOptions.DEFAULT.withMessage(message));
             version = OptionalLong.of(result.version());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.varve.client.BlockChange;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
@@ -15,12 +16,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -258,6 +262,32 @@ class MarkTest extends TransactionTestBase {
                 .hasValue(database.getSnapshot().getVersion());
         assertThat(countMarks()).isZero();
         assertThat(readRows()).hasSize(400_000);
+    }
+
+    @Test
+    @Tag("slow")
+    void removalLeavesAVersionWithoutMarksAlthoughAnUpsertRacesWithEachRewrite() {
+        appendRows(database, listRows(0, 100, 0));
+        upsertRows(database, listRows(0, 1, 1));
+        List<CompletableFuture<?>> upserts = new ArrayList<>();
+        for (int count = 0; count < 20; count++) {
+            beforeCommits.add(() -> {
+                int id = upserts.size() + 1;
+                upserts.add(CompletableFuture.runAsync(
+                        () -> upsertRows(database, listRows(id, id + 1, 1)), task -> new Thread(task).start()));
+                // A paused upsert does not end before the rewrite.
+                Iterables.getLast(upserts)
+                        .copy()
+                        .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+                        .join();
+            });
+        }
+
+        long version = MarkedRows.removeAllRows(observedDatabase, "").orElseThrow();
+
+        assertThat(MarkedRows.countMarkedBlocks(database.getSnapshot(version))).isZero();
+        upserts.forEach(CompletableFuture::join);
+        assertThat(readRows()).hasSize(100).filteredOn(row -> row.value() == 1).hasSize(upserts.size() + 1);
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.varve.client.Database;
 import io.varve.client.Erasure;
 import io.varve.client.HoldInfo;
 import io.varve.client.NotFoundException;
+import io.varve.client.Policy;
 import io.varve.client.RetainedVersions;
 import io.varve.client.UnavailableException;
 import io.varve.client.VarveClient;
@@ -49,7 +50,7 @@ public final class ErasureCommand extends DatabaseReadCommand {
         Erasure erasure = database.getErasure();
         Optional<RetainedVersions> retained = erasure.getRetainedVersions();
         if (waitTimeout != null) {
-            awaitErasure(erasure, waitTimeout);
+            awaitErasure(client, erasure, waitTimeout);
         }
         boolean isComplete = waitTimeout != null || erasure.isComplete();
         List<String> blockingTables = isComplete ? List.of() : erasure.listBlockingTables();
@@ -86,8 +87,8 @@ public final class ErasureCommand extends DatabaseReadCommand {
                                         .formatted(versions.latestVersion())));
     }
 
-    /** Fails at once if a table or a branch blocks the erasure, because only a further expiry or a drop can end that. */
-    private void awaitErasure(Erasure erasure, Duration timeout) throws IOException {
+    /** Fails at once if a table or a branch blocks the erasure, and only a further expiry or a drop by the caller can end that in time. */
+    private void awaitErasure(VarveClient client, Erasure erasure, Duration timeout) throws IOException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         try {
             while (true) {
@@ -105,7 +106,7 @@ public final class ErasureCommand extends DatabaseReadCommand {
                             describeBranches(branches));
                     List<String> tables = erasure.listBlockingTables();
                     checkState(
-                            tables.isEmpty(),
+                            tables.isEmpty() || removesMarkedRowsWithin(client, timeout),
                             "The erasure of database '%s' cannot complete: %s",
                             databaseName,
                             describeBlockage(tables));
@@ -127,6 +128,21 @@ public final class ErasureCommand extends DatabaseReadCommand {
         }
     }
 
+    /** A retention policy rewrites a blocking block at once, and expires the versions that have it after one more retention. */
+    private boolean removesMarkedRowsWithin(VarveClient client, Duration timeout) {
+        try {
+            Policy policy =
+                    client.getUsage(BranchNames.getDatabase(databaseName)).policy();
+            return policy.retention() != null
+                    && policy.retention().compareTo(timeout) < 0
+                    && !Boolean.FALSE.equals(policy.autoCompaction())
+                    && !Boolean.TRUE.equals(policy.readOnly());
+        } catch (NotFoundException e) {
+            // The drop releases those blocks.
+            return true;
+        }
+    }
+
     private static List<HoldInfo> listHolds(Database database) {
         try {
             return database.listHolds();
@@ -145,7 +161,7 @@ public final class ErasureCommand extends DatabaseReadCommand {
     }
 
     private static String describeBranches(List<String> branches) {
-        return "the branches %s retain the content of an expired version. Remove them with 'varve branch drop'"
+        return "the branches %s retain the content of an expired version or of a dropped branch. Remove them with 'varve branch drop'"
                 .formatted(branches);
     }
 

@@ -214,15 +214,7 @@ public final class Branches {
                 name);
         Databases.putDatabase(
                 decision, parentName, parent.toBuilder().clearForkVersions().addAllForkVersions(forkVersions));
-        if (branch.getFork().getVersion() < Retention.getHorizon(parent)) {
-            ReleaseQueue.addDatabase(decision, parentName);
-        }
-        BRANCHES.put(
-                decision.getBatch(),
-                encodeKey(name, branch.getFork().getLogPosition()),
-                BranchEntry.newBuilder()
-                        .setDropPosition(decision.getLogPosition())
-                        .build());
+        BranchErasures.recordDrop(decision, name, branch, parent);
     }
 
     /** Returns the stored bytes of the parent of {@code name} and all its branches, except those of {@code name} itself. */

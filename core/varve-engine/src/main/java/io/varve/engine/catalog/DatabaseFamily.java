@@ -39,7 +39,10 @@ public enum DatabaseFamily {
                     .clearUpdateTimeUs();
 
             if (database.hasPreparedCommit()) {
-                database.getPreparedCommitBuilder().clearFingerprint();
+                database.getPreparedCommitBuilder()
+                        .clearFingerprint()
+                        .clearStartPosition()
+                        .clearStepTimeMs();
             }
             if (!database.getUsage().getNextCountKey().isEmpty()) {
                 // That key contains the name, so the count starts again.

@@ -229,6 +229,12 @@ public final class Databases {
             // R97: the publication may already have found this job's key unused.
             PreparedCommits.undoIfPresent(decision, request.getDatabase(), database);
         }
+        return acknowledgeRequest(decision, request);
+    }
+
+    /** Answers a mutation that makes no version. The receipt has the latest one. */
+    public static Response acknowledgeRequest(Decision decision, Request request) {
+        DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
         return Response.newBuilder()
                 .setReceipt(newReceipt(
                         request, database.getVersion(), decision.getWallTime().millis()))

@@ -30,7 +30,7 @@ import java.util.Optional;
  * and 6: [9] with base 5. Version 6 reads [7, 9], and version 7 reads [7].
  */
 public final class DeletionVectors {
-    private static final StateFamily<DeletionVectorRecord> ENTRIES =
+    static final StateFamily<DeletionVectorRecord> ENTRIES =
             new StateFamily<>(Family.DELETION_VECTORS, DeletionVectorRecord.parser());
 
     private DeletionVectors() {}
@@ -74,17 +74,18 @@ public final class DeletionVectors {
             byte[] blockKey,
             DeletionVectorRecord previous,
             DeletionVector added,
-            DeletionVector vector) {
+            DeletionVector vector,
+            long firstMarkVersion) {
         boolean hasBase = previous.getBaseVersion() != 0;
         DeletionVector delta =
                 hasBase ? uniteRows(vector.getVersion(), CatalogRecords.toMessage(previous), added) : added;
-        DeletionVectorRecord entry =
+        DeletionVectorRecord.Builder entry =
                 previous.getVersion() == 0 || delta.getRowsCount() > 2 * Math.sqrt(vector.getRowsCount())
-                        ? CatalogRecords.toRecord(vector)
+                        ? CatalogRecords.toRecord(vector).toBuilder()
                         : CatalogRecords.toRecord(delta).toBuilder()
-                                .setBaseVersion(hasBase ? previous.getBaseVersion() : previous.getVersion())
-                                .build();
-        ENTRIES.put(batch, VersionedEntries.encodeKey(blockKey, vector.getVersion()), entry);
+                                .setBaseVersion(hasBase ? previous.getBaseVersion() : previous.getVersion());
+        entry.setFirstMarkVersion(previous.getVersion() == 0 ? firstMarkVersion : previous.getFirstMarkVersion());
+        ENTRIES.put(batch, VersionedEntries.encodeKey(blockKey, vector.getVersion()), entry.build());
     }
 
     /** Merges two ascending lists. A row that both have appears once. */

@@ -16,6 +16,7 @@ import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
+import io.varve.protocol.BranchNames;
 import io.varve.protocol.v1.ErasureStatus;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
@@ -23,7 +24,9 @@ import io.varve.protocol.v1.Response;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,16 +55,21 @@ public final class ErasureQueue {
             throw new FailureException(
                     FailureCode.DATABASE_NOT_FOUND, "Database '" + request.getDatabase() + "' has never existed");
         }
-        ErasureStatus.Builder status = ErasureStatus.newBuilder().setLogPosition(database.getLogPosition());
+        ErasureScope scope = ErasureScope.fromRequest(request.getGetErasure());
+        ErasureStatus.Builder status = ErasureStatus.newBuilder()
+                .setLogPosition(database.getLogPosition())
+                .setHorizon(database.getDropped() ? database.getVersion() + 1 : Retention.getHorizon(database));
         if (!ErasureMigration.isComplete(view) || query.awaitsLeftoverSweep()) {
             status.setPendingPosition(0);
         } else {
-            BlockedErasures.findPendingPosition(
-                            view, request.getDatabase(), findQueuedPosition(view, request.getDatabase()))
+            BlockedErasures.findPendingPosition(view, request.getDatabase(), scope.horizon())
                     .ifPresent(status::setPendingPosition);
         }
-        BranchErasures.addBlockages(view, request.getDatabase(), database, status);
-        status.addAllBlockingTables(BlockedErasures.listTables(view, request.getDatabase(), database));
+        BranchErasures.addBlockages(view, request.getDatabase(), database, scope, status);
+        status.addAllBlockingTables(collectScopes(view, request.getDatabase(), scope).entrySet().stream()
+                .flatMap(entry -> BlockedErasures.listTables(view, entry.getKey(), entry.getValue()).stream())
+                .distinct()
+                .toList());
         if (request.getGetErasure().getWithRetained()) {
             if (database.getDropped() && !database.hasPendingImport()) {
                 status.setIsDropped(true);
@@ -75,8 +83,24 @@ public final class ErasureQueue {
         return Response.newBuilder().setErasure(status).build();
     }
 
-    /** Ends the deferral of the releases of {@code database} up to the log position {@code position}, if it has any. */
+    /** Returns the erasure {@code scope} of {@code name}, and the erasures that it waits for because of dropped branches, by name. */
+    private static Map<String, ErasureScope> collectScopes(IndexView view, String name, ErasureScope scope) {
+        Map<String, ErasureScope> scopes = new TreeMap<>(Map.of(name, scope));
+        for (Branches.Item item : BranchErasures.listUnerasedItems(view, name, scope)) {
+            scopes.merge(BranchNames.getDatabase(name), BranchErasures.getParentScope(item), ErasureScope::unite);
+        }
+        return scopes;
+    }
+
+    /** Ends the deferral of the releases that the erasures of {@code database} up to the log position {@code position} wait for. */
     public static void expediteErasures(Decision decision, String database, long position) {
+        IndexView view = decision.getView();
+        collectScopes(view, database, new ErasureScope(position, Long.MAX_VALUE))
+                .forEach((name, scope) -> expediteReleases(
+                        decision, name, BlockedErasures.findLastPosition(view, name, scope.logPosition())));
+    }
+
+    private static void expediteReleases(Decision decision, String database, long position) {
         IndexView view = decision.getView();
         ReleaseEntry release = ReleaseQueue.RELEASES.get(view, Keys.encode(database));
         if ((release != null && release.getHasPolicyExpiry())

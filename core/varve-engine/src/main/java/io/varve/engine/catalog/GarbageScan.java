@@ -1,7 +1,9 @@
 package io.varve.engine.catalog;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.DeletionVectorRecord;
@@ -22,12 +24,17 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +62,18 @@ final class GarbageScan {
     record Entry(DatabaseFamily descriptor, ByteString key, ByteString value) {}
 
     /**
-     * @param blockingTables the tables of the page's blocks that hold a marked row which only expired versions show
+     * @param redactedInsertionKeys the needed entries of {@link Family#INSERTIONS} whose bounds must be removed
+     * @param blockingTables the tables of the page's blocks that hold a marked row which only expired versions show, each with the
+     *     lowest {@link #getMarkVersion} of those blocks
+     * @param minReleasedMarkVersion the same for the deletion vectors among {@code entries}
      * @param continuation empty after the last page
      */
     record Page(
             List<Entry> entries,
             List<Manifest> redactedManifests,
-            Set<String> blockingTables,
+            List<ByteString> redactedInsertionKeys,
+            Map<String, Long> blockingTables,
+            long minReleasedMarkVersion,
             ByteString continuation) {}
 
     private record NameVersion(String name, long version) {}
@@ -75,6 +87,9 @@ final class GarbageScan {
     private final Map<Long, Lineage> lineages = new HashMap<>();
     private final Map<NameVersion, Optional<TableDefinition>> definitions = new HashMap<>();
     private final Map<NameVersion, Long> offsetVersions = new HashMap<>();
+
+    /** For each version that a dropped branch has published, the horizon at that drop. */
+    private final Supplier<NavigableMap<Long, Long>> dropHorizons = Suppliers.memoize(this::readDropHorizons);
 
     /** The entries read plus the versions tested. */
     private int workCount;
@@ -91,7 +106,15 @@ final class GarbageScan {
     Page readPage(List<DatabaseFamily> families, ByteString continuation, int maxWorkCount) {
         List<Entry> garbage = new ArrayList<>();
         List<Manifest> redactedManifests = new ArrayList<>();
-        Set<String> blockingTables = new TreeSet<>();
+        List<ByteString> redactedInsertionKeys = new ArrayList<>();
+        Map<String, Long> blockingTables = new TreeMap<>();
+        Function<ByteString, Page> pageBuilder = next -> new Page(
+                removeOutdatedEntries(garbage),
+                redactedManifests,
+                redactedInsertionKeys,
+                blockingTables,
+                findMinMarkVersion(garbage),
+                next);
         byte[] judgedBlockKey = {};
         int firstIndex = continuation.isEmpty() ? 0 : Byte.toUnsignedInt(continuation.byteAt(0));
         long byteCount = 0;
@@ -111,10 +134,7 @@ final class GarbageScan {
                 if (cursor.isHidden()
                         ? hiddenCount++ >= maxWorkCount * HIDDEN_ENTRIES_PER_WORK
                         : workCount >= maxWorkCount || byteCount >= MAX_PAGE_BYTES) {
-                    return new Page(
-                            removeOutdatedEntries(garbage),
-                            redactedManifests,
-                            blockingTables,
+                    return pageBuilder.apply(
                             ByteString.copyFrom(new byte[] {(byte) index}).concat(key.substring(databaseKey.length)));
                 }
                 if (cursor.isHidden()) {
@@ -127,6 +147,9 @@ final class GarbageScan {
                     garbage.add(entry);
                     continue;
                 }
+                if (entry.descriptor() == DatabaseFamily.INSERTIONS && hasExpiredBounds(entry)) {
+                    redactedInsertionKeys.add(key);
+                }
                 byte[] nextKey = findNextCandidate(entry);
                 if (nextKey != null) {
                     cursor = openCursor(entry.descriptor(), nextKey);
@@ -135,16 +158,37 @@ final class GarbageScan {
                 } else if (entry.descriptor() == DatabaseFamily.DELETION_VECTORS) {
                     byte[] blockKey = DeletionVectors.decodeBlockKey(key.toByteArray());
                     String table = Keys.decodeName(blockKey, databaseKey.length);
-                    if (!Arrays.equals(blockKey, judgedBlockKey)
-                            && !blockingTables.contains(table)
-                            && holdsExpiredRow(blockKey)) {
-                        blockingTables.add(table);
+                    if (!Arrays.equals(blockKey, judgedBlockKey)) {
+                        findExpiredMark(blockKey).ifPresent(version -> blockingTables.merge(table, version, Math::min));
                     }
                     judgedBlockKey = blockKey;
                 }
             }
         }
-        return new Page(removeOutdatedEntries(garbage), redactedManifests, blockingTables, ByteString.EMPTY);
+        return pageBuilder.apply(ByteString.EMPTY);
+    }
+
+    private NavigableMap<Long, Long> readDropHorizons() {
+        NavigableMap<Long, Long> horizons = new TreeMap<>();
+        for (Branches.Item item : Branches.listItems(view, name)) {
+            item.entry()
+                    .getPublishedVersionsList()
+                    .forEach(version -> horizons.put(version, item.entry().getDropHorizon()));
+        }
+        return horizons;
+    }
+
+    /**
+     * The bounds of an insertion can be values of rows that its own version lacks, because the same transaction or branch has deleted
+     * them. So they go once the version before it has expired, or that branch is dropped, unless a publication may still need them.
+     */
+    private boolean hasExpiredBounds(Entry entry) {
+        long version = Versions.decodeVersion(entry.key().toByteArray());
+        return !database.hasFork()
+                && database.getForkVersionsList().stream().noneMatch(forkVersion -> forkVersion < version)
+                && (version == Retention.getHorizon(database)
+                        || dropHorizons.get().containsKey(version))
+                && Insertions.INSERTIONS.parseValue(entry.value()).getBoundsCount() > 0;
     }
 
     /**
@@ -185,17 +229,22 @@ final class GarbageScan {
         }
         return switch (entry.descriptor()) {
             // Newer versions sort first.
-            case MANIFESTS, OFFSETS, INSERTIONS -> {
+            case MANIFESTS, OFFSETS -> skipVersionsAbove(entry.key().toByteArray(), Retention.getHorizon(database));
+            case INSERTIONS -> {
                 byte[] key = entry.key().toByteArray();
-                long horizon = Retention.getHorizon(database);
-                yield Versions.decodeVersion(key) > horizon
-                        ? Keys.append(removeLastNumber(key), Keys.invertOrder(horizon))
-                        : null;
+                Long publishedVersion = dropHorizons.get().lowerKey(Versions.decodeVersion(key));
+                yield skipVersionsAbove(
+                        key, Math.max(Retention.getHorizon(database), requireNonNullElse(publishedVersion, 0L)));
             }
-
             case BLOCKS -> skipLiveBlocks(entry.key().toByteArray(), Blocks.decodeBlock(Family.BLOCKS, entry.value()));
             default -> null;
         };
+    }
+
+    private static byte @Nullable [] skipVersionsAbove(byte[] key, long version) {
+        return Versions.decodeVersion(key) > version
+                ? Keys.append(removeLastNumber(key), Keys.invertOrder(version))
+                : null;
     }
 
     /**
@@ -356,36 +405,51 @@ final class GarbageScan {
     }
 
     /**
-     * R62: returns whether a row of a retained block is marked in every retained version that has the block. A vector only grows until
-     * a restore, so the versions that {@link #isInRetainedVersion} tests have the fewest marks.
+     * R62: if a row of a retained block is marked in every retained version that has the block, returns {@link #getMarkVersion}. A vector
+     * only grows until a restore, so the versions that {@link #isInRetainedVersion} tests have the fewest marks.
      */
-    private boolean holdsExpiredRow(byte[] blockKey) {
+    private OptionalLong findExpiredMark(byte[] blockKey) {
         LocatedBlock block = Blocks.findBlock(view, blockKey);
         if (block == null) {
-            return false;
+            return OptionalLong.empty();
         }
+        List<DeletionVectorRecord> records = new ArrayList<>();
         long addedVersion = block.getBlock().getAddedVersion();
         List<Set<Integer>> vectors = new ArrayList<>();
         boolean hasUnmarkedVersion = isInRetainedVersion(decodeTable(blockKey), addedVersion, lineage -> {
             if (!containsBlock(lineage, blockKey, block)) {
                 return false;
             }
-            DeletionVector vector = findVector(blockKey, lineage);
+            DeletionVectorRecord record = DeletionVectors.findEntry(view, blockKey, lineage);
+            DeletionVector vector = DeletionVectors.readVector(view, blockKey, record, lineage);
+            workCount += vector.getRowsCount() / VECTOR_ROWS_PER_WORK;
+            records.add(record);
             vectors.add(new HashSet<>(vector.getRowsList()));
             // A copy starts with the marks that its source got during the rewrite. While retained, that source answers
-            // for them.
+            // for them. A branch answers for the marks of its published blocks until it is dropped.
             return vector.getVersion() == 0
-                    || (vector.getVersion() == addedVersion && retention.isRetained(addedVersion - 1));
+                    || (vector.getVersion() == addedVersion
+                            && retention.isRetained(addedVersion - 1)
+                            && !dropHorizons.get().containsKey(addedVersion));
         });
-        return !hasUnmarkedVersion
+        boolean hasExpiredRow = !hasUnmarkedVersion
                 && !vectors.isEmpty()
                 && vectors.get(0).stream().anyMatch(row -> vectors.stream().allMatch(rows -> rows.contains(row)));
+        return hasExpiredRow ? records.stream().mapToLong(this::getMarkVersion).min() : OptionalLong.empty();
     }
 
-    private DeletionVector findVector(byte[] blockKey, Lineage lineage) {
-        DeletionVector vector = DeletionVectors.findVector(view, blockKey, lineage);
-        workCount += vector.getRowsCount() / VECTOR_ROWS_PER_WORK;
-        return vector;
+    /** Returns the lowest horizon of an erasure that can cover a row of {@code vector}. */
+    private long getMarkVersion(DeletionVectorRecord vector) {
+        long version = vector.getFirstMarkVersion();
+        return Math.min(version, dropHorizons.get().getOrDefault(version, version));
+    }
+
+    private long findMinMarkVersion(List<Entry> entries) {
+        return entries.stream()
+                .filter(entry -> entry.descriptor() == DatabaseFamily.DELETION_VECTORS)
+                .mapToLong(entry -> getMarkVersion(DeletionVectors.ENTRIES.parseValue(entry.value())))
+                .min()
+                .orElse(BlockedErasures.NO_MARK);
     }
 
     boolean isDefinitionNeeded(byte[] key) {

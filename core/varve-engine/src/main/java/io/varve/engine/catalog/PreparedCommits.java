@@ -11,9 +11,13 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.IncompleteCommitException;
 import io.varve.engine.state.Keys;
+import java.util.OptionalLong;
 
 /** Recognizes and undoes the steps of a commit that {@link SteppedCommitter} has not finished. */
 public final class PreparedCommits {
+    /** A commit without a step for this long was refused, or has lost its client. If it has not, it starts again. */
+    private static final long MAX_IDLE_MILLIS = 5000;
+
     private PreparedCommits() {}
 
     /** Returns the lowest block id that no version of {@code database} has. Entries from it on are not references. */
@@ -38,9 +42,31 @@ public final class PreparedCommits {
      * it undoes one step's worth of them and throws {@link IncompleteCommitException}.
      */
     static void undoIfPresent(Decision decision, String name, DatabaseEntry database) {
-        if (!database.hasPreparedCommit()) {
-            return;
+        if (database.hasPreparedCommit()) {
+            undoStep(decision, name, database);
+            throw new IncompleteCommitException();
         }
+    }
+
+    /** Undoes one step's worth of an idle commit that has written block entries, and returns whether there is one. */
+    static boolean undoIfIdle(Decision decision, String name, DatabaseEntry database) {
+        boolean isIdle = findStartPosition(database).isPresent()
+                && decision.getLeaseTimeMillis() - database.getPreparedCommit().getStepTimeMs() >= MAX_IDLE_MILLIS;
+        if (isIdle) {
+            undoStep(decision, name, database);
+        }
+        return isIdle;
+    }
+
+    /** Returns the log position of the first step of an unfinished commit with block entries, which a release does not delete. */
+    static OptionalLong findStartPosition(DatabaseEntry database) {
+        PreparedCommit prepared = database.getPreparedCommit();
+        return !database.getDropped() && prepared.getTablesList().stream().anyMatch(table -> table.getBlockCount() > 0)
+                ? OptionalLong.of(prepared.getStartPosition())
+                : OptionalLong.empty();
+    }
+
+    private static void undoStep(Decision decision, String name, DatabaseEntry database) {
         DatabaseEntry.Builder updated = database.toBuilder();
         // Without its fingerprint, the commit cannot continue from a partly undone state.
         PreparedCommit.Builder prepared = updated.getPreparedCommitBuilder().clearFingerprint();
@@ -61,7 +87,6 @@ public final class PreparedCommits {
         }
         Databases.putDatabase(
                 decision, name, decision.isStepFull() || !isDone ? updated : updated.clearPreparedCommit());
-        throw new IncompleteCommitException();
     }
 
     private static void undoAdditions(Decision decision, byte[] tableKey, PreparedTable.Builder table) {

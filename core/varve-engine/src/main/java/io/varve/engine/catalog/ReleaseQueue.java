@@ -7,6 +7,7 @@ import io.varve.engine.block.DeferredRepacks;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.Deferral;
+import io.varve.engine.format.InsertionEntry;
 import io.varve.engine.format.ReleaseEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -95,6 +96,9 @@ public final class ReleaseQueue {
             decision.closePacks();
             return Optional.of(new Step(name, true, deletedBytes));
         }
+        if (PreparedCommits.undoIfIdle(decision, name, database)) {
+            return Optional.of(new Step(name, true, deletedBytes));
+        }
         GarbageScan scan = new GarbageScan(view, name, database);
         GarbageScan.Page page = scan.readPage(DatabaseFamily.RELEASED, entry.getContinuation(), maxEntryCount);
         List<BlockObject> unregistered = Relocations.releaseBlocks(
@@ -113,24 +117,46 @@ public final class ReleaseQueue {
                     Long::sum);
         }
         page.redactedManifests().forEach(manifest -> Versions.putManifest(decision.getBatch(), name, manifest));
-        entry = BlockedErasures.recordPage(decision, name, entry, page);
+        // An entry without bounds conflicts with every insertion.
+        page.redactedInsertionKeys()
+                .forEach(key -> Insertions.INSERTIONS.put(
+                        decision.getBatch(), key.toByteArray(), InsertionEntry.getDefaultInstance()));
+        entry = BlockedErasures.recordPage(decision, name, entry, page).toBuilder()
+                .setContinuation(page.continuation())
+                .build();
         boolean isFinished = page.continuation().isEmpty();
         if (isFinished) {
+            finishScan(decision, name, database, entry);
+        } else {
+            RELEASES.put(decision.getBatch(), cursor.getKey(), entry);
+        }
+        return Optional.of(new Step(name, !isFinished, deletedBytes));
+    }
+
+    /**
+     * Queues the erasure of what the scan has covered, and repeats the scan for the rest. That includes each removal since the start of an
+     * unfinished commit, whose block entries can have the bounds of removed rows (R16).
+     */
+    private static void finishScan(Decision decision, String name, DatabaseEntry database, ReleaseEntry entry) {
+        long repeatPosition = entry.getRepeat() ? entry.getRepeatPosition() : Long.MAX_VALUE;
+        long commitPosition = PreparedCommits.findStartPosition(database).orElse(Long.MAX_VALUE);
+        if (commitPosition < entry.getLogPosition()) {
+            repeatPosition = Math.min(repeatPosition, Math.max(commitPosition, entry.getFirstPosition()));
+        }
+        if (repeatPosition != entry.getFirstPosition()) {
             ErasureQueue.addErasure(decision, name, entry.getFirstPosition());
         }
-        if (isFinished && !entry.getRepeat()) {
-            decision.getBatch().delete(Family.RELEASES, cursor.getKey());
+        if (repeatPosition == Long.MAX_VALUE) {
+            decision.getBatch().delete(Family.RELEASES, Keys.encode(name));
         } else {
             RELEASES.put(
                     decision.getBatch(),
-                    cursor.getKey(),
+                    Keys.encode(name),
                     entry.toBuilder()
-                            .setContinuation(page.continuation())
-                            .setRepeat(entry.getRepeat() && !isFinished)
-                            .setFirstPosition(isFinished ? entry.getRepeatPosition() : entry.getFirstPosition())
+                            .clearRepeat()
+                            .setFirstPosition(repeatPosition)
                             .build());
         }
-        return Optional.of(new Step(name, !isFinished, deletedBytes));
     }
 
     private static @Nullable Deferral findDeferral(IndexView view, String name, ReleaseEntry entry) {

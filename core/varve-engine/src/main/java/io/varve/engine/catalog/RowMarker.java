@@ -2,6 +2,7 @@ package io.varve.engine.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DeletionVectorRecord;
 import io.varve.engine.index.IndexView;
@@ -14,8 +15,10 @@ import io.varve.protocol.v1.DeletionVector;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.RowMarks;
+import io.varve.protocol.v1.RowMove;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TableDelta;
+import java.util.HashSet;
 
 /**
  * Decides the marks of one commit, and the removals of blocks that may have marks (R60).
@@ -71,6 +74,9 @@ final class RowMarker {
 
     /** Records the marks of {@code change} with the next version, and in {@code delta}. The table starts at {@code firstBlockId}. */
     void markRows(TableChange change, byte[] tableKey, long firstBlockId, TableDelta.Builder delta) {
+        long copiedMarkVersion = change.getMarksList().stream().anyMatch(RowMarks::hasAddedBlockIndex)
+                ? findCopiedMarkVersion(change, tableKey)
+                : 0;
         Lineage tableLineage = lineage.forTable(tableKey);
         Blocks.prefetchBlocks(
                 view,
@@ -95,8 +101,43 @@ final class RowMarker {
                 LocatedBlock staged = requireNonNull(Blocks.findBlock(view, blockKey));
                 checkRange(change, marks, staged.getBlock().getMetadata());
             }
-            addRows(change, marks, blockKey, previous);
+            addRows(
+                    change,
+                    marks,
+                    blockKey,
+                    previous,
+                    marks.hasBlockId() ? lineage.getVersion() + 1 : copiedMarkVersion);
         }
+    }
+
+    /** Returns a version before which no row was marked that the added blocks of {@code change} may have copied with its mark (R62). */
+    private long findCopiedMarkVersion(TableChange change, byte[] tableKey) {
+        if (MarkMover.countUnmovedVectors(change) > 0) {
+            return 0;
+        }
+        if (change.getMovesCount() == 0) {
+            return lineage.getVersion() + 1;
+        }
+        Lineage latest = lineage.forTable(tableKey);
+        Lineage oldest = new Lineage(view, name, lineage.getDatabase(), Retention.getHorizon(lineage.getDatabase()))
+                .forTable(tableKey);
+        Blocks.prefetchBlocks(view, tableKey, oldest, Lists.transform(change.getMovesList(), RowMove::getBlockId));
+        long minVersion = lineage.getVersion() + 1;
+        for (RowMove move : change.getMovesList()) {
+            byte[] blockKey = Keys.append(tableKey, move.getBlockId());
+            DeletionVectorRecord source = DeletionVectors.findEntry(view, blockKey, latest);
+            if (source.getVersion() != 0) {
+                // Otherwise a block that is marked during each of its rewrites would never lose its first mark.
+                boolean omitsExpiredRows = source.getFirstMarkVersion() <= oldest.getVersion()
+                        && Blocks.findBlock(view, blockKey, oldest) != null
+                        && new HashSet<>(move.getOmittedRowsList())
+                                .containsAll(DeletionVectors.findVector(view, blockKey, oldest)
+                                        .getRowsList());
+                minVersion =
+                        Math.min(minVersion, omitsExpiredRows ? oldest.getVersion() + 1 : source.getFirstMarkVersion());
+            }
+        }
+        return minVersion;
     }
 
     private static long getBlockId(RowMarks marks, TableDelta.Builder delta) {
@@ -114,7 +155,8 @@ final class RowMarker {
         }
     }
 
-    private void addRows(TableChange change, RowMarks marks, byte[] blockKey, DeletionVectorRecord previous) {
+    private void addRows(
+            TableChange change, RowMarks marks, byte[] blockKey, DeletionVectorRecord previous, long markVersion) {
         DeletionVector earlier = DeletionVectors.readVector(view, blockKey, previous, lineage);
         DeletionVector added = DeletionVector.newBuilder()
                 .setVersion(lineage.getVersion() + 1)
@@ -126,7 +168,7 @@ final class RowMarker {
                     .formatted(marks.getBlockId(), change.getTable()));
         }
         checkLimits(change, blockKey, vector);
-        DeletionVectors.putVector(decision.getBatch(), blockKey, previous, added, vector);
+        DeletionVectors.putVector(decision.getBatch(), blockKey, previous, added, vector, markVersion);
     }
 
     /** Exceeding a limit is a conflict, because the client's next attempt sees the larger vectors, and rewrites blocks instead. */

@@ -85,6 +85,7 @@ public final class SteppedCommitter {
             // A dry run, so that a conflict refuses the commit before any step has written entries.
             Committer.checkLastStep(decision, request, database.build(), isPublication);
             reserveBlockIds(database, request.getCommit(), fingerprint);
+            database.getPreparedCommitBuilder().setStartPosition(decision.getLogPosition());
         }
         this.prepared = database.getPreparedCommit().toBuilder();
         prepared.getTablesBuilderList().forEach(table -> tables.put(table.getTable(), table));
@@ -168,6 +169,7 @@ public final class SteppedCommitter {
     }
 
     private void endStep() {
+        prepared.setStepTimeMs(decision.getLeaseTimeMillis());
         Databases.putDatabase(decision, request.getDatabase(), database.setPreparedCommit(prepared));
         throw new IncompleteCommitException();
     }

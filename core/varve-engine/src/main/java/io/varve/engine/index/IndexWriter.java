@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.engine.format.IndexManifest;
+import io.varve.engine.store.StoreClient;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,14 @@ public final class IndexWriter implements AutoCloseable {
 
     /** {@code directory} is relative to the shard prefix, ends in a slash, and is used by no other writer, ever (R2). */
     public IndexWriter(Index index, String directory, IndexOptions options) {
+        this(index, index.store, directory, options);
+    }
+
+    /** Writes through a child of {@code store}, which must be on the event loop of {@code index}. */
+    public IndexWriter(Index index, StoreClient store, String directory, IndexOptions options) {
         this.index = index;
         this.options = options;
-        this.writer = new SectionWriter(index, directory, options);
+        this.writer = new SectionWriter(index, store, directory, options);
         this.mergeScheduler = new MergeScheduler(index, writer, options);
     }
 

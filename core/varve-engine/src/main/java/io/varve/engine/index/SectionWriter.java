@@ -31,11 +31,11 @@ final class SectionWriter {
 
     private long nextFileNumber;
 
-    SectionWriter(Index index, String directory, IndexOptions options) {
+    SectionWriter(Index index, StoreClient parentStore, String directory, IndexOptions options) {
         this.index = index;
         this.directory = directory;
         this.options = options;
-        this.store = index.store.newChild(index.store.getEventLoop());
+        this.store = parentStore.newChild(index.store.getEventLoop());
     }
 
     /**

@@ -30,6 +30,14 @@ public record ShardLog(StoreClient store, int shard) {
         return new ShardLog(store.newChild(store.getEventLoop()), shard);
     }
 
+    /** Returns the same log with a store client that gives up its late creations once the root has an epoch after {@code epoch}. */
+    public ShardLog newGuardedChild(EpochId epoch) {
+        return new ShardLog(
+                store.newGuardedChild(
+                        () -> readRoot().thenApply(root -> root.getLatestEpoch().equals(epoch))),
+                shard);
+    }
+
     public CompletableFuture<Root> readRoot() {
         return store.readObject(getRootKey(), ByteRange.all(), Priority.FOREGROUND, this::decodeRoot)
                 .thenApply(root -> root.orElseThrow(() -> new MissingObjectException(getRootKey())));

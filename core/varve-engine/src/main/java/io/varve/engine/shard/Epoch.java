@@ -101,7 +101,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             Listener listener) {
         this.id = start.root().epoch();
         this.history = start.root().history();
-        this.log = shardLog.newChild();
+        ShardLog guardedLog = shardLog.newGuardedChild(id);
+        this.log = guardedLog.newChild();
         this.eventLoop = eventLoop;
         this.checkpointTimer = new CheckpointTimer(log.store().getEnvironment());
         this.index = start.index();
@@ -113,7 +114,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
                 new LogWriter(start.claim().getWriter(), log.shard(), id.number(), start.position(), eventLoop, this);
         // Its writes outlast the epoch, so that a successor need not rebuild the last pack after a handover.
         this.packer = new Packer(
-                shardLog, writer, index, start.blocks(), options.index().fileBytes());
+                guardedLog, writer, index, start.blocks(), options.index().fileBytes());
         this.clock = new ShardClock(log.store().getEnvironment(), saved.time(), writer::getOldestWriteNanos);
         this.bootClock = new BootClock(
                 log.store().getEnvironment(),

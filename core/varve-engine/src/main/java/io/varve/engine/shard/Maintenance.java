@@ -59,7 +59,10 @@ final class Maintenance {
         this.epoch = epoch;
         this.revisionRecorded = revisionRecorded;
         this.indexWriter = new IndexWriter(
-                epoch.getIndex(), ShardLayout.getIndexDirectory(start.root().epoch()), options.index());
+                epoch.getIndex(),
+                epoch.getLog().store(),
+                ShardLayout.getIndexDirectory(start.root().epoch()),
+                options.index());
         this.pressure = new IndexPressure(epoch, indexWriter, options.index(), context.memoryPool());
         pressure.measureMemoryBacklog();
         this.checkpointer = new Checkpointer(epoch, indexWriter, pressure, start, options.checkpointInterval());

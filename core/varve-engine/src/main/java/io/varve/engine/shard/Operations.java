@@ -99,6 +99,8 @@ final class Operations {
             case DELETE_TAG -> Tags.deleteTag(decision, request);
             case SET_HOLD -> Holds.setHold(decision, request);
             case DELETE_HOLD -> Holds.deleteHold(decision, request);
+            // The leader has applied it in memory. Its answer follows every mark that was decided before.
+            case PAUSE_MARKS -> Databases.acknowledgeRequest(decision, request);
             case RESTORE -> Restorer.decideRestore(decision, request);
             case EXPIRE_VERSIONS ->
                 Expiry.expireVersions(decision, request, findMinBaseVersion(decision.getView(), request));

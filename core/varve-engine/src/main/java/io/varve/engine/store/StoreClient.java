@@ -53,6 +53,7 @@ public final class StoreClient implements AutoCloseable {
     private final ZoneRegistry zones;
     private final @Nullable StoreClient parent;
     private volatile boolean isClosed;
+    private @Nullable WriteGuard writeGuard;
 
     public StoreClient(ObjectStore store, ObjectFormat format, Environment environment) {
         this(store, format, environment, ZoneOpener.forStore(store));
@@ -110,11 +111,24 @@ public final class StoreClient implements AutoCloseable {
         this.writeFailures = writeFailures;
         this.storeClock = shared == null ? new StoreClock() : shared.storeClock;
         this.parent = parent;
+        this.writeGuard = parent == null ? null : parent.writeGuard;
     }
 
     /** Returns a client on {@code childLoop} that shares this one's hedge policy and can be closed on its own. */
     public StoreClient newChild(EventLoop childLoop) {
         return new StoreClient(store, format, environment, childLoop, zones, writeFailures, this, this);
+    }
+
+    /** Returns a child on this event loop whose creations, and those of its children, {@code guard} must allow once they are late. */
+    public StoreClient newGuardedChild(WriteGuard guard) {
+        StoreClient child = newChild(eventLoop);
+        child.writeGuard = guard;
+        return child;
+    }
+
+    @Nullable
+    WriteGuard getWriteGuard() {
+        return writeGuard;
     }
 
     /** Returns a child on this event loop for the zonal store {@code uri}, whose failures do not affect other stores' clients. */

@@ -245,9 +245,13 @@ abstract class StoreOperation<T> {
         startAttempt();
     }
 
+    final void abortOperation(StorageException error) {
+        result.completeExceptionally(error);
+    }
+
     private void failIfClosed() {
         if (client.isClosed()) {
-            result.completeExceptionally(new StorageException("The store client is closed", null));
+            abortOperation(new StorageException("The store client is closed", null));
         }
     }
 

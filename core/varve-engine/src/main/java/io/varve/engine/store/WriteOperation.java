@@ -48,6 +48,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     private final KeyRotation rotation = new KeyRotation(this, this::rotateKey);
     private @Nullable CompletableFuture<Iterator<String>> overflowKeys;
     private int roundCount;
+    private long guardCheckNanos;
     private CompletableFuture<?> stallRead = CompletableFuture.allOf();
 
     WriteOperation(
@@ -62,6 +63,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         this.expectedToken = expectedToken;
         this.body = body;
         this.creationNanos = client.getEnvironment().nanoTime();
+        this.guardCheckNanos = creationNanos;
     }
 
     /** The operation holds one reference to the body, and each unanswered attempt holds another. */
@@ -183,7 +185,36 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         void submitWrite() {
             sentCount++;
             boolean isOverlapping = unansweredCount++ > 0;
-            submitAttempt(key, this::putBody, (reply, startNanos) -> handleReply(reply, startNanos, isOverlapping));
+            submitAttempt(
+                    key, this::putIfAllowed, (reply, startNanos) -> handleReply(reply, startNanos, isOverlapping));
+        }
+
+        /** The check follows the wait for a permit, which can last as long as an outage. */
+        private CompletableFuture<WriteResult> putIfAllowed(RequestContext context) {
+            WriteGuard guard = client.getWriteGuard();
+            long nowNanos = client.getEnvironment().nanoTime();
+            if (guard == null
+                    || expectedToken != null
+                    || nowNanos - guardCheckNanos < WriteGuard.MAX_UNCHECKED_DURATION.toNanos()) {
+                return putBody(context);
+            }
+            return guard.allowsWrite()
+                    .whenCompleteAsync(
+                            (isAllowed, error) -> {
+                                if (error != null) {
+                                    unansweredCount--;
+                                } else if (!isAllowed) {
+                                    abortOperation(new StorageException(
+                                            "The write of '" + key + "' was given up for a later leader", null));
+                                }
+                            },
+                            client.getEventLoop())
+                    .thenCompose(ignored -> {
+                        guardCheckNanos = nowNanos;
+                        return isDone()
+                                ? CompletableFuture.failedFuture(new CancellationException())
+                                : putBody(context);
+                    });
         }
 
         private CompletableFuture<WriteResult> putBody(RequestContext context) {

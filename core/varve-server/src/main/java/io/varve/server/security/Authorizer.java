@@ -123,7 +123,7 @@ public final class Authorizer {
                 Permission.READ;
             case BEGIN_TRANSACTION, STAGE_BATCH, RENEW_TRANSACTION -> Permission.WRITE;
             case ROLLBACK_TRANSACTION, RESUME_TRANSACTION, ABORT_TRANSACTION -> Permission.WRITE;
-            case COMMIT, GET_LOG_POSITION, RESOLVE, CREATE_TAG, RESTORE -> Permission.WRITE;
+            case COMMIT, GET_LOG_POSITION, RESOLVE, CREATE_TAG, RESTORE, PAUSE_MARKS -> Permission.WRITE;
             case LIST_HOLDS, LIST_BRANCHES -> Permission.READ;
             case CREATE_BRANCH, PUBLISH_BRANCH -> Permission.WRITE;
             // The end of a hold expires nothing by itself.

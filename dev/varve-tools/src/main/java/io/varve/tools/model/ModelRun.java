@@ -1,5 +1,6 @@
 package io.varve.tools.model;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.client.Database;
 import io.varve.client.VarveClient;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -87,11 +89,35 @@ final class ModelRun {
         if (settings.awaitsErasure()) {
             // The branch retains a version that has expired.
             listBranches().forEach(branch -> client.forceDropDatabase(branch.name));
-            storeChecks.eraseVersions(client, expiringTenant);
+            runErasures(client, storeChecks);
         }
         storeChecks.runFsck();
         cluster.getNodes().forEach(node -> node.getProcess().checkAlive());
         checkNodeLogs(cluster);
+    }
+
+    /** The erasures take minutes, so they run concurrently, each in its own database. */
+    private void runErasures(VarveClient client, StoreChecks storeChecks) throws InterruptedException {
+        Map<String, ErasureActions.Step> steps = ImmutableMap.of(
+                "upserted", ErasureActions::eraseBesideUpserts,
+                "published", actions -> actions.eraseBranch(/* isRefused= */ false, /* publishesMarks= */ false),
+                "marked", actions -> actions.eraseBranch(/* isRefused= */ false, /* publishesMarks= */ true),
+                "refused", actions -> actions.eraseBranch(/* isRefused= */ true, /* publishesMarks= */ true));
+        steps.forEach((name, step) -> {
+            SplittableRandom stepRandom = random.split();
+            startThread("The erasure of '" + name + "'", () -> {
+                try {
+                    step.runErasure(new ErasureActions(client, name, stepRandom, report, storeChecks::findPatterns));
+                } catch (InterruptedException e) {
+                    throw new IllegalStateException(e);
+                }
+            });
+        });
+        try {
+            storeChecks.eraseVersions(client, expiringTenant);
+        } finally {
+            threads.forEach(Uninterruptibles::joinUninterruptibly);
+        }
     }
 
     private void runLoad(LocalCluster cluster, StoreChecks storeChecks, Duration duration) throws InterruptedException {
@@ -212,11 +238,15 @@ final class ModelRun {
     }
 
     private void startLoop(String name, Runnable step) {
-        Thread thread = new Thread(() -> {
+        startThread(name, () -> {
             while (!isStopping) {
                 step.run();
             }
         });
+    }
+
+    private void startThread(String name, Runnable task) {
+        Thread thread = new Thread(task);
         thread.setUncaughtExceptionHandler((failed, error) -> report.recordViolation(name, error));
         thread.start();
         threads.add(thread);

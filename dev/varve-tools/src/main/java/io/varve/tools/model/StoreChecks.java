@@ -3,6 +3,7 @@ package io.varve.tools.model;
 import com.google.common.collect.Sets;
 import io.varve.cli.VarveCommand;
 import io.varve.client.Database;
+import io.varve.client.Erasure;
 import io.varve.client.ExpiryRule;
 import io.varve.client.VarveClient;
 import io.varve.localcluster.JavaProcess;
@@ -17,16 +18,22 @@ import io.varve.table.MarkedRows;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Backup, restore, {@code fsck} and erasure. The commands run in processes of their own, as an operator runs them. */
 final class StoreChecks {
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+    /** Leaves the first three bytes of a pattern. */
+    private static final int PREFIX_SHIFT = 40;
 
     private final LocalCluster cluster;
     private final Path directory;
@@ -102,10 +109,7 @@ final class StoreChecks {
         database.getSnapshot()
                 .scanBlocks(RawActions.TABLE)
                 .forEach(block -> liveMarkers.addAll(RawActions.findMarkers(ByteBuffer.wrap(block.getContent()))));
-        Set<Long> storedMarkers = new HashSet<>(findMarkers(cluster.openStore()));
-        for (LogZone zone : cluster.getLogZones()) {
-            storedMarkers.addAll(findMarkers(ObjectStores.open(zone.storeUri())));
-        }
+        Set<Long> storedMarkers = searchStores(RawActions::findMarkers);
         Set<Long> remaining = Sets.intersection(storedMarkers, tenant.committedMarkers);
         if (!remaining.equals(liveMarkers)) {
             throw new ModelViolation("The stores have the raw blocks %s; expected %s", remaining, liveMarkers);
@@ -113,14 +117,38 @@ final class StoreChecks {
         report.events().add("erasure.erased_blocks", tenant.committedMarkers.size() - liveMarkers.size());
     }
 
+    /** Returns those of {@code patterns} that a store has as eight consecutive bytes. */
+    Set<Long> findPatterns(Set<Long> patterns) {
+        // The set is too slow for a lookup at each byte.
+        BitSet prefixes = new BitSet();
+        patterns.forEach(pattern -> prefixes.set((int) (pattern >>> PREFIX_SHIFT)));
+        return searchStores(bytes -> IntStream.rangeClosed(bytes.position(), bytes.limit() - Long.BYTES)
+                .mapToLong(bytes::getLong)
+                .filter(value -> prefixes.get((int) (value >>> PREFIX_SHIFT)) && patterns.contains(value))
+                .boxed()
+                .collect(Collectors.toSet()));
+    }
+
+    private Set<Long> searchStores(Function<ByteBuffer, Set<Long>> search) {
+        Set<Long> found = new HashSet<>(searchStore(cluster.openStore(), search));
+        for (LogZone zone : cluster.getLogZones()) {
+            found.addAll(searchStore(ObjectStores.open(zone.storeUri()), search));
+        }
+        return found;
+    }
+
     private static void awaitErasure(Database database) throws InterruptedException {
-        if (!database.getErasure().awaitCompletion(TIMEOUT)) {
+        awaitErasure(database, database.getErasure());
+    }
+
+    static void awaitErasure(Database database, Erasure erasure) throws InterruptedException {
+        if (!erasure.awaitCompletion(TIMEOUT)) {
             throw new ModelViolation("The erasure of '%s' took more than %s", database.getName(), TIMEOUT);
         }
     }
 
     /** Closes {@code store}. */
-    private static Set<Long> findMarkers(ObjectStore store) {
+    private static Set<Long> searchStore(ObjectStore store, Function<ByteBuffer, Set<Long>> search) {
         Set<Long> markers = new HashSet<>();
         try (store) {
             String continuation = null;
@@ -129,7 +157,7 @@ final class StoreChecks {
                 page.entries()
                         .forEach(entry -> store.get(entry.key(), ByteRange.all())
                                 .join()
-                                .ifPresent(object -> markers.addAll(RawActions.findMarkers(object.bytes()))));
+                                .ifPresent(object -> markers.addAll(search.apply(object.bytes()))));
                 continuation = page.continuation();
             } while (continuation != null);
         }
