@@ -12,7 +12,7 @@ The quota was refilled by the clock of leases, which stops while writes stall, a
 
 ## Fix
 
-It uses the leader's uptime, which includes stalls. Commits that waited for a paused or replaced leader still arrive as one burst, which the quota refuses above one second's worth.
+It uses the leader's uptime, which includes stalls. That has its own field: an independent test showed that a leader of 0.5.0 otherwise refused every commit in a rolling upgrade. Commits that waited for a paused or replaced leader still arrive as one burst, which the quota refuses above one second's worth.
 
 ## Test
 

@@ -74,6 +74,23 @@ class ByteQuotaBoundTest {
     }
 
     @Test
+    @ExpectedToFail("Each branch has its own allowance for rewrites above the quota")
+    void rewritesOnUnpublishedBranchesAreRefusedAboveTheQuota() {
+        long blockId =
+                database.newCommit().addBlock("files", generateBlock()).commit().firstBlockId();
+        assertRefused(() -> {
+            for (int index = 0; index < 30; index++) {
+                database.createBranch("fix-" + index);
+                database.getBranch("fix-" + index)
+                        .newCommit()
+                        .removeBlock("files", blockId)
+                        .addBlock("files", generateBlock())
+                        .commit();
+            }
+        });
+    }
+
+    @Test
     @ExpectedToFail("Only the commit of a transaction is checked against the quota")
     void stagedBlocksAreRefusedAboveTheQuota() {
         try (Transaction transaction = database.beginTransaction()) {

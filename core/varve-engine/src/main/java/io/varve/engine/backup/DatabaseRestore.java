@@ -40,7 +40,7 @@ public final class DatabaseRestore {
      * A restore resumes by page count, and computes the pages of a cluster's backup itself. So this must increase whenever a
      * release changes which entries {@link PageReader} returns, or where its pages end.
      */
-    private static final int PAGING_VERSION = 5;
+    private static final int PAGING_VERSION = 6;
 
     private static final Duration PURGE_TIMEOUT = Duration.ofMinutes(5);
     private static final long RELEASE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);

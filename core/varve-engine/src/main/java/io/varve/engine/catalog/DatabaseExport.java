@@ -156,6 +156,10 @@ public final class DatabaseExport {
 
     /** Returns the lowest version at which a copy is sure to have {@code entry}, or 0 for one that an update does not add by version. */
     public static long getChangedVersion(BackupPage.Entry entry) {
+        if (KeyEntries.isExportedFence(entry)) {
+            // A fence has no version, so every update sends it.
+            return Long.MAX_VALUE;
+        }
         DatabaseFamily family = getFamily(entry);
         return switch (family) {
             case DATABASES, TAGS, TAGGED_VERSIONS -> 0;

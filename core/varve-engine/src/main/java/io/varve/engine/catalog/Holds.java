@@ -71,7 +71,9 @@ public final class Holds {
         DatabaseEntry database = Databases.getDatabase(decision.getView(), request.getDatabase());
         byte[] key = encodeKey(request.getDatabase(), request.getDeleteHold().getName());
         HoldEntry hold = HOLDS.get(decision.getView(), key);
-        if (hold != null && !request.hasLogPosition() && hold.getIssueTimeMs() > getIssueTimeMillis(request)) {
+        // The Python client of 0.5.0 sends 0 for no position.
+        boolean hasPosition = request.getLogPosition() > 0;
+        if (hold != null && !hasPosition && hold.getIssueTimeMs() > getIssueTimeMillis(request)) {
             throw Databases.newConflict(
                     FailureCode.VERSION_CONFLICT,
                     request.getDatabase(),
@@ -81,7 +83,7 @@ public final class Holds {
         }
         // Otherwise the deletion counts as having preceded the later set_hold, which would have replaced the hold
         // anyway.
-        if (hold != null && (!request.hasLogPosition() || hold.getLogPosition() <= request.getLogPosition())) {
+        if (hold != null && (!hasPosition || hold.getLogPosition() <= request.getLogPosition())) {
             decision.getBatch().delete(Family.HOLDS, key);
         }
         return newResponse(decision, request, database.getVersion());

@@ -100,14 +100,14 @@ record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
             return;
         }
         long quotaTimeMicros =
-                Math.max(usage.getQuotaTimeUs(), nowMicros) + MICROS_PER_SECOND / policy.getMaxCommitRate();
+                Math.max(usage.getQuotaUptimeUs(), nowMicros) + MICROS_PER_SECOND / policy.getMaxCommitRate();
         if (quotaTimeMicros > nowMicros + MICROS_PER_SECOND) {
             throw new FailureException(
                     FailureCode.RATE_QUOTA_EXCEEDED,
                     "Database '" + request.getDatabase() + "' exceeds its quota max_commit_rate of "
                             + policy.getMaxCommitRate() + " per second");
         }
-        usage.setQuotaTimeUs(quotaTimeMicros);
+        usage.setQuotaUptimeUs(quotaTimeMicros);
     }
 
     /** Rows can compress far worse without their neighbors, so only their uncompressed size bounds their copy. */

@@ -90,6 +90,7 @@ public final class Usage {
     static UsageEntry.Builder importUsage(DatabaseEntry restored, PendingImport pending) {
         UsageEntry.Builder usage = getUsage(restored).toBuilder()
                 .clearQuotaTimeUs()
+                .clearQuotaUptimeUs()
                 .clearBranchCommitCount()
                 .clearWrittenBytes()
                 .clearReadBytes()

@@ -8,6 +8,8 @@ import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What two clusters answer for one idempotency key, after its tenant has moved (R89). */
@@ -19,8 +21,13 @@ class MovedKeyTest {
         source.createDatabase();
     }
 
-    @Test
-    void cancelledKeyStaysFencedAfterTheMove() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelledKeyStaysFencedAfterTheMove(boolean hasEarlierCopy) {
+        if (hasEarlierCopy) {
+            source.commit(source.newJob("first"));
+            target.updateDatabase(source.createBackup(), DATABASE);
+        }
         Request.Builder delayed = target.newJob("job").clearRunStart();
         Request.Builder delayedWithKeyAlone = delayed.clone().clearLogPosition().clearRequestId();
         source.execute(source.newRequest(DATABASE).setIdempotencyKey("job").setResolve(Resolve.getDefaultInstance()));
@@ -45,6 +52,23 @@ class MovedKeyTest {
 
         assertThat(source.execute(source.newJob("job")).getFailure().getOutcomeClass())
                 .isNotEqualTo(OutcomeClass.REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A backup omits the fences from before its database's last import",
+            withExceptions = AssertionError.class)
+    void cancelledKeyStaysFencedAfterASecondMove() {
+        TenantCluster third = new TenantCluster(3, ClusterBackupTest.OPTIONS);
+        Request.Builder delayed = third.newJob("job").clearRunStart();
+        source.execute(source.newRequest(DATABASE).setIdempotencyKey("job").setResolve(Resolve.getDefaultInstance()));
+        moveTenant();
+
+        target.setReadOnly(true);
+        third.updateDatabase(target.createBackup(), DATABASE);
+        third.setReadOnly(false);
+
+        assertThat(third.execute(delayed).hasReceipt()).isFalse();
     }
 
     private void moveTenant() {

@@ -77,6 +77,19 @@ class DelayedRemovalTest extends ScenarioTestBase {
     }
 
     @Test
+    void holdDeletionWithPositionZeroApplies() {
+        await(database.setHoldAsync("consumer", 0, Duration.ofHours(1)));
+        runSeconds(1);
+        await(sendRequest(Request.newBuilder()
+                .setRequestId(generateId().toString())
+                .setLogPosition(0)
+                .setDeleteHold(DeleteHold.newBuilder().setName("consumer"))));
+
+        Request.Builder listing = Request.newBuilder().setListHolds(ListHolds.getDefaultInstance());
+        assertThat(await(sendRequest(listing)).getHoldPage().getHoldsCount()).isZero();
+    }
+
+    @Test
     void delayedHoldDeletionSparesLaterHold() {
         Duration maxAge = Duration.ofHours(1);
         await(database.setHoldAsync("consumer", 0, maxAge));
