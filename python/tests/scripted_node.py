@@ -50,6 +50,8 @@ class ScriptedNode:
     def __init__(self) -> None:
         self.scripts = {"get_log_position": "POSITION+17 POSITION+99"}
         self.requests: dict[str, list[Request]] = defaultdict(list)
+        # The next responses leave in order after these times, as on a slow link.
+        self.transfer_seconds: Iterator[float] = iter(())
         self.version_headers = [("varve-protocol-version", "2")]
         handlers = {
             "Execute": grpc.unary_unary_rpc_method_handler(self.answer_probe),
@@ -80,6 +82,7 @@ class ScriptedNode:
                 if step == "DISCONNECT":
                     return
                 if step != "SILENCE":
+                    time.sleep(next(self.transfer_seconds, 0))
                     yield ResponseBatch(call_ids=[call_id], responses=[parse_response(step)])
 
     def wait_for_request(self, operation: str) -> None:

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Streams from the table {@code t} to the table {@code copy} of the same database. */
 class StreamTest extends SparkTestBase {
@@ -69,6 +70,22 @@ class StreamTest extends SparkTestBase {
         appendId(3);
         copyRows("checkpoint");
         assertCopiedIds("1,2,3");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The digest cannot tell new random values from other input",
+            withExceptions = AssertionError.class)
+    void repeatedEpochWithRandomValuesIsStoredOnce() throws IOException {
+        String query = "SELECT id, uuid() AS state FROM source";
+        loadSource();
+        spark.runStream(query, "append", getSinkOptions("checkpoint"));
+        forgetEpoch("commits/0");
+        appendId(2);
+        loadSource();
+
+        assertThatNoException().isThrownBy(() -> spark.runStream(query, "append", getSinkOptions("checkpoint")));
+        assertCopiedIds("1,2");
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node loses a part of the store, while its log and its heartbeat keep working. In virtual time. */
 @Tag("slow")
@@ -243,6 +244,28 @@ class PartialStoreLossTest {
         assertThat(shards).allMatch(shard -> !newLeaderIds.get(shard).equals(leaderIds.get(shard)));
         assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
         assertThat(load.awaitMaxCommitMillis()).isLessThan(3000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node tracks one failing key at a time, so it hands over about one shard a minute",
+            withExceptions = AssertionError.class)
+    void shardsLeaveNodesThatEachCannotWriteSeveralOfThem() {
+        List<String> leaderIds = VirtualCluster.getLeaderIds(cluster.getProcess(0));
+        for (VirtualProcess process : cluster.processes.values()) {
+            List<String> prefixes = IntStream.range(0, SHARD_COUNT)
+                    .filter(shard -> leaderIds.get(shard).equals(process.node.getId()))
+                    .mapToObj(ShardLayout::getShardPrefix)
+                    .toList();
+            process.isUnwritableKey = key -> prefixes.stream().anyMatch(key::startsWith);
+        }
+        load.runFor(Duration.ofSeconds(45));
+
+        List<String> newLeaderIds = VirtualCluster.getLeaderIds(cluster.getProcess(0));
+        assertThat(IntStream.range(0, SHARD_COUNT)
+                        .filter(shard -> newLeaderIds.get(shard).equals(leaderIds.get(shard))))
+                .as("the shards that have not moved")
+                .isEmpty();
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.varve.testkit.ProcessEnvironment;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R15 on a store without a clock: the time without a leader counts as far as the host's uptime and its time of day both show it. */
 class DowntimeTest extends BackupTestBase {
@@ -154,6 +155,31 @@ class DowntimeTest extends BackupTestBase {
         restartAfter(Duration.ofMinutes(10));
 
         assertExpiryIsAtMostDelayedBy(Duration.ofMinutes(10));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the uptime of one boot confirms the time of day",
+            withExceptions = AssertionError.class)
+    void downtimeAcrossABootCounts() {
+        commitVersion();
+        host.setHostUptime(SECOND_BOOT_ID, Duration.ofMinutes(-10));
+        restartAfter(Duration.ofMinutes(10));
+
+        assertExpiresAfter(0, RETENTION.minusMinutes(10));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The shard's measured time omits a pause of its leader",
+            withExceptions = AssertionError.class)
+    void pauseOfTheLeaderCounts() {
+        commitVersion();
+        host.pause();
+        fixture.environment.runFor(Duration.ofMinutes(10));
+        host.resume();
+
+        assertExpiresAfter(0, RETENTION.minusMinutes(10));
     }
 
     /** A commit can wait for its write during a pause or a stall, so neither makes a version older. */

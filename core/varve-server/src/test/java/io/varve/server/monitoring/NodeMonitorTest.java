@@ -12,6 +12,7 @@ import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.security.Credentials;
+import io.varve.protocol.security.Token;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Request;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeMonitorTest {
     private static final byte[] CONTENT = {1};
@@ -51,19 +53,10 @@ class NodeMonitorTest {
     @Test
     void healthNamesAShardThatLacksAWitnessedPosition() throws Exception {
         NodeServer node = cluster.startNode(EngineOptions.DEFAULT);
-        try (VarveClient client = cluster.connectClient(node);
-                Transport transport =
-                        GrpcTransport.forClient(Credentials.NONE.withToken(MonitoredCluster.TENANT_TOKEN))) {
+        try (VarveClient client = cluster.connectClient(node)) {
             client.createDatabase("acme/orders");
-            Request.Builder read =
-                    Request.newBuilder().setDatabase("acme/orders").setGetSnapshot(GetSnapshot.getDefaultInstance());
-            read.addWitnessedPositionsBuilder().setPosition(1000);
 
-            assertThat(transport
-                            .send(node.getAddress(), read.build(), MonitoredCluster.TIMEOUT.toNanos())
-                            .join()
-                            .getFailure()
-                            .getCode())
+            assertThat(readWithAbsentPosition(node, MonitoredCluster.OPERATOR_TOKEN))
                     .isEqualTo(FailureCode.HISTORY_LOST);
 
             assertThat(cluster.scrapeMetrics(node)).containsEntry("varve_lost_history_shards", 1.0);
@@ -78,6 +71,33 @@ class NodeMonitorTest {
                             .commit()
                             .version())
                     .isEqualTo(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing authenticates a witnessed position", withExceptions = AssertionError.class)
+    void positionThatATenantInventsIsNotReportedAsLostHistory() throws Exception {
+        NodeServer node = cluster.startNode(EngineOptions.DEFAULT);
+        try (VarveClient client = cluster.connectClient(node)) {
+            client.createDatabase("acme/orders");
+
+            readWithAbsentPosition(node, MonitoredCluster.TENANT_TOKEN);
+
+            assertThat(cluster.scrapeMetrics(node).get("varve_lost_history_shards"))
+                    .isZero();
+        }
+    }
+
+    private static FailureCode readWithAbsentPosition(NodeServer node, Token token) {
+        Request.Builder read =
+                Request.newBuilder().setDatabase("acme/orders").setGetSnapshot(GetSnapshot.getDefaultInstance());
+        read.addWitnessedPositionsBuilder().setPosition(1000);
+        try (Transport transport = GrpcTransport.forClient(Credentials.NONE.withToken(token))) {
+            return transport
+                    .send(node.getAddress(), read.build(), MonitoredCluster.TIMEOUT.toNanos())
+                    .join()
+                    .getFailure()
+                    .getCode();
         }
     }
 

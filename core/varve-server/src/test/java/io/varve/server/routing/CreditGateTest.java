@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The initial limit holds 16 of the commits here. */
 class CreditGateTest {
@@ -84,6 +85,25 @@ class CreditGateTest {
         environment.runFor(Duration.ofMillis(400));
         assertThat(credit).isNotDone();
         environment.runFor(Duration.ofMillis(300));
+
+        assertThat(credit).isCompletedWithValueMatching(response -> !response.hasFailure());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "One database can hold the whole limit until its credits expire",
+            withExceptions = AssertionError.class)
+    void unusedCreditsDoNotDelayAnotherDatabase() {
+        IntStream.range(0, 16).forEach(index -> requestCredit(0, "unused" + index));
+
+        CompletableFuture<Response> credit = gate.awaitCredit(
+                0,
+                "other",
+                CreditRequest.newBuilder()
+                        .setRequestId("next")
+                        .setByteCount(COMMIT_BYTES)
+                        .build());
+        environment.runFor(Duration.ofMillis(100));
 
         assertThat(credit).isCompletedWithValueMatching(response -> !response.hasFailure());
     }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R18: after all nodes have crashed, erasures wait for the zonal log until the writer's host or the operator shows whose it is. */
 class AmbiguousZoneOwnerTest {
@@ -88,14 +89,18 @@ class AmbiguousZoneOwnerTest {
         assertErased(startErasure("a", "production"));
     }
 
-    /** Such an image is outside the failure model, and equals a restart. */
     @Test
-    void diskImageWithEqualUriZonesAndHostTakesOverTheLog() {
+    @ExpectedToFail(
+            value = "An exact image with the same URI, zones and host equals the original after a restart",
+            withExceptions = AssertionError.class)
+    void nodeOnDiskImageDeletesNoSegmentOfTheOriginal() {
         fixture.copyStore("production", "image");
         fixture.fingerprintUri = uri -> "production";
         fixture.reportedUri = uri -> "production";
 
-        assertErased(startErasure("a", "image"));
+        startErasure("a", "image");
+
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(segmentKeys);
     }
 
     @ParameterizedTest

@@ -80,7 +80,6 @@ class LegacyCopyTest implements Scenario {
                 .hasMessageContainingAll("both have the cluster id", "varve store fork");
     }
 
-    /** It is nested, because every test of a {@link Scenario} must pass. */
     @Nested
     class OpenBugs {
         @Test

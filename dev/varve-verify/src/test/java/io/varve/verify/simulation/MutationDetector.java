@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the scenario tests and the simulation inside the class loader of one {@link RuleMutation}. */
 public final class MutationDetector {
@@ -54,7 +55,8 @@ public final class MutationDetector {
     static Stream<Method> listScenarios() {
         return SCENARIO_CLASSES.stream()
                 .flatMap(scenarioClass -> Arrays.stream(scenarioClass.getDeclaredMethods()))
-                .filter(method -> method.isAnnotationPresent(Test.class));
+                .filter(method ->
+                        method.isAnnotationPresent(Test.class) && !method.isAnnotationPresent(ExpectedToFail.class));
     }
 
     /** Returns the name of the first scenario test that fails. Starting with {@code firstName} saves running the others. */

@@ -8,6 +8,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReadAfterLeaderFailureTest extends StreamTestBase {
     /** The key that does not answer could hold the only copy of an acknowledged segment. */
@@ -27,6 +28,22 @@ final class ReadAfterLeaderFailureTest extends StreamTestBase {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A read from the store finds the end of the log first, even for an earlier version",
+            withExceptions = AssertionError.class)
+    void numberedVersionIsReadableWhileOneKeyOfASlotIsLocked() {
+        assertNumberedVersionIsReadable("get log/.*/\\d+");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A read from the store finds the end of the log first, even for an earlier version",
+            withExceptions = AssertionError.class)
+    void numberedVersionIsReadableWhileListingsHang() {
+        assertNumberedVersionIsReadable("list .*");
+    }
+
+    @Test
     void resumedLeaderServesNoVersionOfDroppedDatabase() {
         assertDropIsVisibleAfterPause(3);
     }
@@ -34,6 +51,24 @@ final class ReadAfterLeaderFailureTest extends StreamTestBase {
     @Test
     void leaderThatWasJustDeposedServesNoVersionOfDroppedDatabase() {
         assertDropIsVisibleAfterPause(0);
+    }
+
+    private void assertNumberedVersionIsReadable(String heldRequestRegex) {
+        long version = first.commitBlock(0);
+        // A checkpoint then covers the version.
+        runSeconds(40);
+        first.process.kill();
+        reader.connection.holdRequests(heldRequestRegex);
+
+        CompletableFuture<Response> read = reader.shards
+                .get(0)
+                .readFromStore(newRequest()
+                        .setGetSnapshot(GetSnapshot.newBuilder().setVersion(version))
+                        .build());
+        runSeconds(10);
+
+        assertThat(read)
+                .isCompletedWithValueMatching(response -> response.getSnapshot().getVersion() == version);
     }
 
     private void assertDropIsVisibleAfterPause(int pauseSeconds) {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S16: the store gets an old copy of a root, and has a second fault on that shard's revision record. */
 class RevisionRecordFaultTest implements Scenario {
@@ -134,6 +135,21 @@ class RevisionRecordFaultTest implements Scenario {
         scenario.second.takeOver(0);
         assertThat(scenario.second.commitBlock(0)).isEqualTo(2);
         scenario.second.process.kill();
+        assertOldRootOmitsNoCommit();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the lost record could show that the root is an old copy",
+            withExceptions = AssertionError.class)
+    void oldRootOmitsNoCommitAfterRepairOfRevisionRecord() {
+        commitAndTrim();
+        scenario.first.process.kill();
+        loseRevisionRecord();
+        scenario.replaceObject(OldCopyTest.ROOT_KEY, oldRoot);
+
+        scenario.environment.await(RevisionRepair.createMissingRecords(scenario.objects, scenario.environment));
+
         assertOldRootOmitsNoCommit();
     }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R42: a node starts only at a location that its store has recorded, so one cluster id belongs to one store. */
 class StoreUriTest implements Scenario {
@@ -49,14 +50,35 @@ class StoreUriTest implements Scenario {
         assertRefused("staging", "has the fingerprint 'staging'");
     }
 
-    /** Such an image is outside the failure model, and equals a restart. */
     @Test
-    void diskImageWithEqualUriAndHostContinuesTheCluster() {
+    @ExpectedToFail(
+            value = "An exact image with the same URI equals the original after a restart",
+            withExceptions = AssertionError.class)
+    void nodeRefusesDiskImageWithEqualUri() {
         copyStoppedStore("image");
         fixture.reportedUri = uri -> "production";
         fixture.fingerprintUri = uri -> "production";
 
-        assertThat(startNode("image")).isEqualTo(clusterId);
+        assertThatThrownBy(() -> startNode("image"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An old disk equals the store of a cluster that has not run since",
+            withExceptions = AssertionError.class)
+    void nodeOnOldDiskReusesNoVersion() {
+        fixture.copyStore("production", "old-disk");
+        fixture.commitToAll(client);
+        fixture.stopNode(node);
+        fixture.reportedUri = uri -> "production";
+        fixture.fingerprintUri = uri -> "production";
+
+        startNode("old-disk");
+        VarveClient newClient = fixture.newClientBuilder("a:7400").build();
+
+        assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(newClient, "tenant0")))
+                .as("the failure of a second commit of version 1")
+                .isNotNull();
     }
 
     @Test

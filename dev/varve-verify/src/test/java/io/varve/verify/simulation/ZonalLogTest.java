@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S8 to S10: streams on three zonal stores. */
 final class ZonalLogTest extends StreamTestBase {
@@ -111,6 +112,18 @@ final class ZonalLogTest extends StreamTestBase {
         reader.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
 
         assertThat(awaitVersion(reader.startStoreRead(0))).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A crash during a write leaves a single copy too, so a read-only reader stops before it",
+            withExceptions = AssertionError.class)
+    void readOnlyReaderKeepsSegmentThatRestoredZoneHasLost() {
+        commitAndRestoreZone();
+        Host readOnly = new Host("");
+        readOnly.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+
+        assertThat(awaitVersion(readOnly.startStoreRead(0))).isEqualTo(1);
     }
 
     /** Like {@link #commitAndLoseCopy}, but zone 0 keeps its marker. The candidate is a standby that has missed the commit. */

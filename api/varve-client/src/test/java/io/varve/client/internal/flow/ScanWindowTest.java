@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScanWindowTest {
     private record Read(int startBlockCount, double startSeconds, double endSeconds) {}
@@ -23,6 +24,15 @@ class ScanWindowTest {
         // The largest window would give 27 s.
         assertThat(measureMaxLatencySeconds(300)).isLessThan(5);
         assertThat(window.getBlockCount()).isBetween(300, 600);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The minimum window counts blocks, and all their timeouts start at once",
+            withExceptions = AssertionError.class)
+    void boundsQueueOnSlowLink() {
+        // A link of 50 Mbit/s carries three blocks of 2 MiB a second. The timeout of a command is 30 s.
+        assertThat(measureMaxLatencySeconds(3)).isLessThan(30);
     }
 
     /** Models a scan through a node that serves {@code readsPerSecond} in order, with 30 ms of store latency. */
