@@ -17,5 +17,13 @@
 
 **Tests.** `MarkTest.removalLeavesAVersionWithoutMarksAlthoughAnUpsertRacesWithEachRewrite`, two tests of the pause in `ConcurrentErasureTest`, and the model test.
 
-**Cost.** Upserts wait for the last passes, and then plan again. If the blocks that they mark during one pass take far longer than 10 s to rewrite, the erasure stays blocked and says so.
+**Cost.** Upserts wait for the last passes, and then plan again. With eight Python writers on a busy machine, three runs each:
+
+| Rows | Release | `expire` | Slowest upsert | Blocked |
+|---|---|---|---|---|
+| 300,000 | 0.5.0 | 2.6 to 3.5 s | 1.0 to 1.5 s | 3 of 3 |
+| 300,000 | This | 3.3 to 4.7 s | 1.1 to 1.9 s | 0 of 3 |
+| 5 million, beside a build | This | 8.5 to 33 s | 3.4 to 5.7 s | 0 of 3 |
+
+If the blocks that they mark during one pass take far longer than 10 s to rewrite, the erasure stays blocked and says so.
 An `Erasure` from before the next expiry then completes with that one ([why](bug-later-expiry-failed-erasure.md)).

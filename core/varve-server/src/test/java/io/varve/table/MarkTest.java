@@ -285,7 +285,8 @@ class MarkTest extends TransactionTestBase {
 
         long version = MarkedRows.removeAllRows(observedDatabase, "").orElseThrow();
 
-        assertThat(MarkedRows.countMarkedBlocks(database.getSnapshot(version))).isZero();
+        assertThat(database.getSnapshot(version).listBlocks("t").toList())
+                .allMatch(block -> block.getMarkedRowCount() == 0);
         upserts.forEach(CompletableFuture::join);
         assertThat(readRows()).hasSize(100).filteredOn(row -> row.value() == 1).hasSize(upserts.size() + 1);
     }

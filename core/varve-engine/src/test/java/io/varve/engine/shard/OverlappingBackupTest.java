@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run that is paused while a later one begins leaves no erased data in the destination, and damages no backup. */
 class OverlappingBackupTest extends BackupTestBase {
@@ -52,6 +53,22 @@ class OverlappingBackupTest extends BackupTestBase {
 
         assertThat(findErasedText()).isEmpty();
         assertRestorable();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A store cannot fence the write, and only a run's own sweep or the next run deletes it",
+            withExceptions = AssertionError.class)
+    void runThatIsKilledAfterItsLateWriteLeavesNoErasedData() {
+        StoreConnection paused = backupTestbed.connectStore("paused");
+        CompletableFuture<BackupReport> unused = pauseRunAndErase(paused, "");
+        createBackup("");
+
+        paused.releaseRequests();
+        paused.holdRequests("(delete|list) .*");
+        fixture.environment.runFor(Duration.ofSeconds(10));
+
+        assertThat(findErasedText()).isEmpty();
     }
 
     /** The delayed deletion would remove any object that the superseded run had copied from a newer state. */
