@@ -57,6 +57,38 @@ def test_upserts_of_one_new_key_conflict(database: varve.Database) -> None:
     assert read_rows(database) == [(1, 0), (9, 2)]
 
 
+@pytest.mark.parametrize(
+    ("predicate", "is_disjoint"),
+    [
+        ("value = 8", True),
+        ("value > 2 AND value < 9", True),
+        ("value = 3 OR value = 8", True),
+        ("value >= 8", False),
+        ("value = 8 OR id = 2", False),
+        ("value % 2 = 0", False),
+    ],
+)
+@pytest.mark.parametrize("is_upsert", [False, True])
+def test_replacement_conflicts_only_with_rows_in_its_range(
+    database: varve.Database, predicate: str, is_disjoint: bool, is_upsert: bool
+) -> None:
+    table = database.get_table("t")
+    table.append(create_rows([0], 8))
+    database.create_branch("backfill")
+    database.get_branch("backfill").get_table("t").replace(create_rows([1], 8), predicate)
+    if is_upsert:
+        table.upsert(create_rows([2], 10), ["id"])
+    else:
+        table.replace(create_rows([2], 10), "value = 10")
+
+    if is_disjoint:
+        database.publish_branch("backfill")
+        assert read_rows(database) == [(1, 8), (2, 10)]
+    else:
+        with pytest.raises(varve.VersionConflictError):
+            database.publish_branch("backfill")
+
+
 def test_saved_ids_are_replayed_after_the_drop(cluster: LocalCluster, database: varve.Database) -> None:
     async def publish_rows() -> None:
         async with varve.aio.connect(cluster.endpoints) as client:

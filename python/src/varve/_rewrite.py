@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from varve._arrow import compute_max_row_count, convert_frame, serialize_chunks
+from varve._bounds import Bounds, compute_filter_bounds, encode_bounds, parse_block_bounds, unite_bounds
 from varve._change import Change
 from varve._columns import ColumnBindings, TableState
 from varve._fingerprint import compute_fingerprint
@@ -116,6 +117,8 @@ class Rewrite(Change):
         self._state = state
         self._new_metadata = b""
         self._new_block_count = 0
+        self._new_bounds: Bounds | None = None
+        self._selected_bounds: Bounds = {}
         self._omitted_fields: set[str] = set()
         self._matches: dict[tuple[int, int], tuple[int, bytes]] = {}
         """By block id and version of its marks: the number of matching rows, and `BlockRemoval.deleted_rows`."""
@@ -164,8 +167,8 @@ class Rewrite(Change):
         else:
             removals, deleted_row_count = await self._match_predicate(state) if state.metadata else ([], 0)
             if rows is not None:
-                # Without bounds, the replacement is ordered with every concurrent upsert and replacement.
                 change.no_insertion.since_version = state.version
+                change.no_insertion.bounds.extend(encode_bounds(self._selected_bounds))
         if not set(self._staged_copies) <= set(map(_identify_copy, removals)) or skipped_rows != self._skipped_rows:
             checked_fields = self._omitted_fields
             await self._start_over(state, rows, skipped_rows)
@@ -208,12 +211,18 @@ class Rewrite(Change):
                 ]
                 for response in await _gather_responses(map(self._send_read, requests)):
                     self._new_metadata = response.encoded_rows.new_table_metadata
-                    self._new_block_count += len(response.encoded_rows.blocks)
                     self._omitted_fields.update(response.encoded_rows.omitted_fields)
-                    self._pending_rows += response.encoded_rows.blocks
+                    for block in response.encoded_rows.blocks:
+                        self._add_new_block(block)
                 await self._stage_excess_blocks()
         self._state = state
         self._skipped_rows = skipped_rows
+
+    def _add_new_block(self, block: NewBlock) -> None:
+        bounds = parse_block_bounds(block.metadata)
+        self._new_bounds = bounds if self._new_bounds is None else unite_bounds(self._new_bounds, bounds)
+        self._new_block_count += 1
+        self._pending_rows.append(block)
 
     async def _plan_upsert(self, state: TableState, rows: pa.Table, key_indexes: list[int]) -> UpsertPlan:
         order_indexes = [] if self._order_index is None else [self._order_index]
@@ -238,6 +247,7 @@ class Rewrite(Change):
         names, removals, row_count = await run_in_thread(lambda: self._scan_matches(state, reader, renames))
         self._bindings.map_names(names, state)
         self._bindings.bind_names(names, state)
+        self._selected_bounds = compute_filter_bounds(reader.get_filter())
         return removals, row_count
 
     def _open_predicate(self, state: TableState, reader: TableReader, renames: Mapping[str, str]) -> "Predicate":
@@ -341,8 +351,10 @@ class Rewrite(Change):
         if all(declared.values()) and sum(map(len, declared.values())) <= _MAX_DECLARED_ROW_COUNT:
             change.deleted_rows.extend(RowMarks(block_id=block_id, rows=rows) for block_id, rows in declared.items())
         self._add_moves(change)
-        if self._new_block_count:
+        if self._new_bounds is not None:
             change.insertion.block_count = self._new_block_count
+            selected_names = {bounds.column for bounds in change.no_insertion.bounds}
+            change.insertion.bounds.extend(encode_bounds(self._new_bounds, change.insertion.bounds, selected_names))
         if self._handle is not None:
             commit.transaction.CopyFrom(self._handle)
             commit.batch_count = self._batch_count

@@ -73,6 +73,10 @@ class TableReader:
             key_filter = (await self._runner.send_read(Request(database=self._database, plan_scan=scan))).key_filter
             self._filter = key_filter if key_filter.ByteSize() else None
 
+    def get_filter(self) -> KeyFilter:
+        """Returns the result of `apply_plan`."""
+        return self._filter or KeyFilter()
+
     async def list_blocks(self) -> AsyncGenerator[BlockDescriptor, None]:
         listing = ListBlocks(
             version=self._version, table=self.table, accepts_deletion_vectors=True, filter=self._filter

@@ -64,7 +64,7 @@ class TablesUnchanged(_message.Message):
     def __init__(self, since_version: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class TableChange(_message.Message):
-    __slots__ = ("table", "added_blocks", "removed_block_ids", "metadata", "expected_metadata", "truncate", "drop", "metadata_required", "insertion", "no_insertion", "staged_block_count", "staged_digest", "staged_metadata_digest", "format_check", "marks", "removed_vector_versions", "rows_unchanged", "deleted_rows", "moves", "copy_row_counts")
+    __slots__ = ("table", "added_blocks", "removed_block_ids", "metadata", "expected_metadata", "truncate", "drop", "metadata_required", "insertion", "no_insertion", "staged_block_count", "staged_digest", "staged_metadata_digest", "format_check", "marks", "removed_vector_versions", "rows_unchanged", "deleted_rows", "moves", "copy_row_counts", "min_merged_block_id")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     ADDED_BLOCKS_FIELD_NUMBER: _ClassVar[int]
     REMOVED_BLOCK_IDS_FIELD_NUMBER: _ClassVar[int]
@@ -85,6 +85,7 @@ class TableChange(_message.Message):
     DELETED_ROWS_FIELD_NUMBER: _ClassVar[int]
     MOVES_FIELD_NUMBER: _ClassVar[int]
     COPY_ROW_COUNTS_FIELD_NUMBER: _ClassVar[int]
+    MIN_MERGED_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     table: str
     added_blocks: _containers.RepeatedCompositeFieldContainer[NewBlock]
     removed_block_ids: _containers.RepeatedScalarFieldContainer[int]
@@ -105,7 +106,8 @@ class TableChange(_message.Message):
     deleted_rows: _containers.RepeatedCompositeFieldContainer[RowMarks]
     moves: _containers.RepeatedCompositeFieldContainer[RowMove]
     copy_row_counts: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, table: _Optional[str] = ..., added_blocks: _Optional[_Iterable[_Union[NewBlock, _Mapping]]] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., metadata: _Optional[bytes] = ..., expected_metadata: _Optional[bytes] = ..., truncate: bool = ..., drop: bool = ..., metadata_required: bool = ..., insertion: _Optional[_Union[_insertion_pb2.Insertion, _Mapping]] = ..., no_insertion: _Optional[_Union[_insertion_pb2.NoInsertion, _Mapping]] = ..., staged_block_count: _Optional[int] = ..., staged_digest: _Optional[bytes] = ..., staged_metadata_digest: _Optional[int] = ..., format_check: _Optional[_Union[FormatCheck, _Mapping]] = ..., marks: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ..., removed_vector_versions: _Optional[_Iterable[int]] = ..., rows_unchanged: bool = ..., deleted_rows: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ..., moves: _Optional[_Iterable[_Union[RowMove, _Mapping]]] = ..., copy_row_counts: _Optional[_Iterable[int]] = ...) -> None: ...
+    min_merged_block_id: int
+    def __init__(self, table: _Optional[str] = ..., added_blocks: _Optional[_Iterable[_Union[NewBlock, _Mapping]]] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., metadata: _Optional[bytes] = ..., expected_metadata: _Optional[bytes] = ..., truncate: bool = ..., drop: bool = ..., metadata_required: bool = ..., insertion: _Optional[_Union[_insertion_pb2.Insertion, _Mapping]] = ..., no_insertion: _Optional[_Union[_insertion_pb2.NoInsertion, _Mapping]] = ..., staged_block_count: _Optional[int] = ..., staged_digest: _Optional[bytes] = ..., staged_metadata_digest: _Optional[int] = ..., format_check: _Optional[_Union[FormatCheck, _Mapping]] = ..., marks: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ..., removed_vector_versions: _Optional[_Iterable[int]] = ..., rows_unchanged: bool = ..., deleted_rows: _Optional[_Iterable[_Union[RowMarks, _Mapping]]] = ..., moves: _Optional[_Iterable[_Union[RowMove, _Mapping]]] = ..., copy_row_counts: _Optional[_Iterable[int]] = ..., min_merged_block_id: _Optional[int] = ...) -> None: ...
 
 class RowMarks(_message.Message):
     __slots__ = ("block_id", "added_block_index", "rows")

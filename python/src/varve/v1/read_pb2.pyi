@@ -21,7 +21,7 @@ class GetSnapshot(_message.Message):
     def __init__(self, version: _Optional[int] = ..., as_of_time_ms: _Optional[int] = ..., tag: _Optional[str] = ..., as_of_age_ms: _Optional[int] = ...) -> None: ...
 
 class SnapshotDescriptor(_message.Message):
-    __slots__ = ("version", "commit_time_ms", "age_time_ms", "restore_version", "has_deletion_vectors", "tag_id", "import_id")
+    __slots__ = ("version", "commit_time_ms", "age_time_ms", "restore_version", "has_deletion_vectors", "tag_id", "import_id", "first_unshared_block_id")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     AGE_TIME_MS_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +29,7 @@ class SnapshotDescriptor(_message.Message):
     HAS_DELETION_VECTORS_FIELD_NUMBER: _ClassVar[int]
     TAG_ID_FIELD_NUMBER: _ClassVar[int]
     IMPORT_ID_FIELD_NUMBER: _ClassVar[int]
+    FIRST_UNSHARED_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     version: int
     commit_time_ms: int
     age_time_ms: int
@@ -36,7 +37,8 @@ class SnapshotDescriptor(_message.Message):
     has_deletion_vectors: bool
     tag_id: int
     import_id: int
-    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., age_time_ms: _Optional[int] = ..., restore_version: _Optional[int] = ..., has_deletion_vectors: bool = ..., tag_id: _Optional[int] = ..., import_id: _Optional[int] = ...) -> None: ...
+    first_unshared_block_id: int
+    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., age_time_ms: _Optional[int] = ..., restore_version: _Optional[int] = ..., has_deletion_vectors: bool = ..., tag_id: _Optional[int] = ..., import_id: _Optional[int] = ..., first_unshared_block_id: _Optional[int] = ...) -> None: ...
 
 class ListTables(_message.Message):
     __slots__ = ("version", "after_table", "limit")

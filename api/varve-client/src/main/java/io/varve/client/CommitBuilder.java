@@ -101,6 +101,12 @@ public final class CommitBuilder {
         return this;
     }
 
+    /** Makes the commit conflict if {@code minBlockId} is below {@link Snapshot#getFirstUnsharedBlockId} by then. */
+    public CommitBuilder expectUnsharedBlocks(String table, long minBlockId) {
+        getChange(table).setMinMergedBlockId(minBlockId);
+        return this;
+    }
+
     /** Declares that the blocks that the commit adds to {@code table} hold the same rows as those that it removes. */
     public CommitBuilder declareRowsUnchanged(String table) {
         getChange(table).setRowsUnchanged(true);

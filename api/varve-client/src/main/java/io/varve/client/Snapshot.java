@@ -78,6 +78,11 @@ public final class Snapshot {
         return descriptor.getImportId();
     }
 
+    /** Returns the id below which a branch and its parent may share blocks. Rewriting one of those can prevent a publication. */
+    public long getFirstUnsharedBlockId() {
+        return descriptor.getFirstUnsharedBlockId();
+    }
+
     /** Returns false only if no block has a {@linkplain BlockInfo#getMarkedRows marked row}. The snapshot must have been read as the latest one. */
     public boolean mayHaveMarkedRows() {
         return descriptor.getHasDeletionVectors();

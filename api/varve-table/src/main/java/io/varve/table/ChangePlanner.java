@@ -30,6 +30,7 @@ import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.UpsertPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -297,6 +298,7 @@ public final class ChangePlanner {
             }
         }
         if (!merged.isEmpty()) {
+            plan.getChangeBuilder().setMinMergedBlockId(Collections.min(mergedIds));
             BlockRemoval.Builder first = describeRemoval(merged.get(0), progress);
             merged.stream().skip(1).forEach(block -> first.addMergedBlocks(describeRemoval(block, progress)));
             plan.addRemovals(first);

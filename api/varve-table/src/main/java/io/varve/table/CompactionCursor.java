@@ -42,7 +42,7 @@ public final class CompactionCursor {
                 Math.max(minBlockId, isOlderWindow ? olderWindowId : newestWindowId),
                 windowBlockCount,
                 WorkMeter.getMaxBytes() / 8);
-        CompactionStep step = CompactionStep.runStep(database, table, options, window);
+        CompactionStep step = CompactionStep.runStep(database, table, options, window, /* sparesSharedBlocks= */ true);
         if (step.hasMore()) {
             return step;
         }

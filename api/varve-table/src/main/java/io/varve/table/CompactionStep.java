@@ -20,14 +20,18 @@ public record CompactionStep(int removedBlockCount, int addedBlockCount, boolean
 
     /** Rewrites the first blocks that a compaction of {@code table} selects. It throws what {@link Table#compactBlocks} does. */
     public static CompactionStep runStep(Database database, String table, WriteOptions options) {
-        return runStep(database, table, options, BlockWindow.ofWholeTable());
+        return runStep(database, table, options, BlockWindow.ofWholeTable(), /* sparesSharedBlocks= */ false);
     }
 
-    static CompactionStep runStep(Database database, String table, WriteOptions options, BlockWindow window) {
+    static CompactionStep runStep(
+            Database database, String table, WriteOptions options, BlockWindow window, boolean sparesSharedBlocks) {
         try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
             transaction.compactTables(List.of(table));
             transaction.getRewriter().limitCompaction(MAX_BLOCK_COUNT, getMaxBytes());
             transaction.getRewriter().setMergeWindow(window);
+            if (sparesSharedBlocks) {
+                transaction.getRewriter().spareSharedBlocks();
+            }
             RewriteResult result = transaction.commit(options);
             return new CompactionStep(
                     result.removedBlockCount(),

@@ -31,7 +31,9 @@ final class ScatteredBlocks {
     /** It must get all blocks of the table, in order. */
     void addBlock(BlockInfo block, BlockStatistics statistics) {
         sampler.addBlock(statistics, block.getUncompressedSize());
-        if (block.getUncompressedSize() < MAX_BLOCK_BYTES && smallBlocks.size() < MAX_LISTED_COUNT) {
+        if (block.getUncompressedSize() < MAX_BLOCK_BYTES
+                && !table.isShared(block.getId())
+                && smallBlocks.size() < MAX_LISTED_COUNT) {
             smallBlocks.add(BlockMemory.reserveBlock(block));
         }
     }

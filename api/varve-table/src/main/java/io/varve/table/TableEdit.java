@@ -186,7 +186,7 @@ final class TableEdit {
      */
     void readBase(Snapshot snapshot, boolean mayCreate) {
         TableSnapshot previous = base;
-        if (previous != null && previous.getVersion() == snapshot.getVersion()) {
+        if (previous != null && previous.hasSameState(snapshot)) {
             return;
         }
         base = previous == null && mayCreate

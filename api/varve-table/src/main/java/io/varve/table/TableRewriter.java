@@ -80,6 +80,7 @@ final class TableRewriter {
     private long maxMergedBytes = Long.MAX_VALUE;
     private BlockWindow mergeWindow = BlockWindow.ofWholeTable();
     private @Nullable Set<Long> markedBlockIds;
+    private boolean sparesSharedBlocks;
     private boolean hasRemainingBlocks;
     private boolean hasReadBlocks;
     private int attemptCount;
@@ -100,9 +101,15 @@ final class TableRewriter {
         mergeWindow = window;
     }
 
-    /** Makes a removal of marked rows rewrite those of {@code blockIds} that the table still has, and no others. */
+    /** Makes a compaction omit the blocks that a branch shares, also if it is created meanwhile. */
+    void spareSharedBlocks() {
+        sparesSharedBlocks = true;
+    }
+
+    /** Makes a removal of marked rows rewrite those of {@code blockIds} that the table still has and no branch shares, and no others. */
     void restrictMarkedBlocks(Set<Long> blockIds) {
         markedBlockIds = blockIds;
+        spareSharedBlocks();
     }
 
     /** Returns whether a compaction left blocks that another one may merge. */
@@ -152,6 +159,7 @@ final class TableRewriter {
         getInheritedMarks(edit)
                 .forEach((index, rows) -> commit.markAddedRows(edit.getName(), edit.countNewBlocks() + index, rows));
         boolean removesBlocks = !progress.getRemovedBlockIds().isEmpty();
+        findMinMergedId(edit, progress).ifPresent(id -> commit.expectUnsharedBlocks(edit.getName(), id));
         // Most rewrites meet no upsert, and need not pay for the moves.
         if (removesBlocks && attemptCount > 1) {
             commit.declareMoves(
@@ -168,6 +176,26 @@ final class TableRewriter {
         return removesBlocks;
     }
 
+    /** Returns the lowest id of a block that {@code edit} removes although its caller has not asked for that. */
+    private Optional<Long> findMinMergedId(TableEdit edit, RewriteProgress progress) {
+        return progress.getRemovedBlockIds().stream()
+                .filter(id -> sparesSharedBlocks
+                        || scatteredIds.getOrDefault(edit, Set.of()).contains(id))
+                .min(Long::compare);
+    }
+
+    /** Discards the copies of the last attempt if a new branch shares a block that it has merged. */
+    private void discardSharedMerge(TableEdit edit) {
+        RewriteProgress progress = progressByEdit.get(edit);
+        if (progress != null
+                && findMinMergedId(edit, progress)
+                        .filter(requireNonNull(edit.getBase())::isShared)
+                        .isPresent()) {
+            progressByEdit.remove(edit);
+            scatteredIds.remove(edit);
+        }
+    }
+
     /** Applies {@code edits} to their bases. With {@code keepsNewRows}, only rows of the first call's bases are deleted. */
     void rewriteTables(Collection<TableEdit> edits, boolean keepsNewRows) {
         hasReadBlocks = false;
@@ -178,6 +206,7 @@ final class TableRewriter {
                 .removeIf(entry -> !Arrays.equals(
                         entry.getValue().metadata,
                         requireNonNull(entry.getKey().getBase()).getMetadata()));
+        edits.forEach(this::discardSharedMerge);
         Map<TableEdit, List<BlockInfo>> candidates = attemptCount == 1
                 ? listCandidates(edits, keepsNewRows)
                 // A later listing replaces the first, whose reservation stands for it.
@@ -290,7 +319,9 @@ final class TableRewriter {
         };
         plans.put(edit, plan);
         hasRemainingBlocks |= plan.hasRemainingBlocks();
-        return plan.listBlocks();
+        return plan.listBlocks().stream()
+                .filter(block -> !(sparesSharedBlocks && base.isShared(block.getId())))
+                .toList();
     }
 
     private RewriteProgress getProgress(TableEdit edit) {

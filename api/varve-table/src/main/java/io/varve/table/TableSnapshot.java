@@ -90,6 +90,17 @@ public final class TableSnapshot {
         return snapshot.getVersion();
     }
 
+    /** The creation of a branch changes the shared blocks without a new version. */
+    boolean hasSameState(Snapshot other) {
+        return getVersion() == other.getVersion()
+                && snapshot.getFirstUnsharedBlockId() == other.getFirstUnsharedBlockId();
+    }
+
+    /** See {@link Snapshot#getFirstUnsharedBlockId}. */
+    boolean isShared(long blockId) {
+        return blockId < snapshot.getFirstUnsharedBlockId();
+    }
+
     public TableSchema getSchema() {
         return schema.schema();
     }

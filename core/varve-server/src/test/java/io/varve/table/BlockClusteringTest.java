@@ -7,6 +7,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
+import io.varve.client.BranchOptions;
 import io.varve.client.Database;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +23,8 @@ import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VarBinaryVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks how many blocks a query of one key reads after deletes, corrections, compactions and sorts. */
 class BlockClusteringTest extends TransactionTestBase {
@@ -94,6 +97,27 @@ class BlockClusteringTest extends TransactionTestBase {
             assertThat(findMaxBlockCount("id", ROW_COUNT)).isLessThanOrEqualTo(5);
         }
         assertThat(readRows()).containsExactlyInAnyOrderElementsOf(expected.values());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void upsertsOfDifferentKeysOnABranchAndItsParentArePublished(boolean isForkedDuringUpsert) {
+        appendPaddedRows(listRows(0, ROW_COUNT, 0));
+        for (long round = 1; round <= 3; round++) {
+            upsertPaddedRows(database, List.of(new Row(round, 1), new Row(ROW_COUNT - round, 1)));
+        }
+        Runnable fork = () -> database.createBranch("staging", BranchOptions.DEFAULT);
+        if (isForkedDuringUpsert) {
+            beforeCommits.add(fork);
+        } else {
+            fork.run();
+        }
+        upsertPaddedRows(observedDatabase, List.of(new Row(1, 2)));
+        upsertPaddedRows(database.getBranch("staging"), List.of(new Row(2, 3)));
+
+        database.newPublication("staging").commit();
+
+        assertThat(readRows()).hasSize(ROW_COUNT).contains(new Row(1, 2), new Row(2, 3), new Row(3, 1));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.varve.client.BlockInfo;
+import io.varve.client.BranchOptions;
 import io.varve.protocol.v1.Request;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +68,18 @@ class CompactionCursorTest extends TransactionTestBase {
         }
 
         assertThat(listBlocks()).hasSize(FULL_BLOCK_COUNT + 1);
+    }
+
+    @Test
+    void passSparesTheBlocksOfABranchThatIsCreatedDuringIt() {
+        appendRows(database, listRows(-20, -10, 8));
+        appendRows(database, listRows(-10, 0, 8));
+        beforeCommits.add(() -> database.createBranch("staging", BranchOptions.DEFAULT));
+
+        runPass();
+
+        assertThat(beforeCommits).isEmpty();
+        assertThat(listBlocks()).hasSize(FULL_BLOCK_COUNT + 2);
     }
 
     private void runPass() {

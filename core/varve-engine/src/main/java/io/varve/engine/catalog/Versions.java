@@ -62,6 +62,8 @@ public final class Versions {
                         .setHasDeletionVectors(head.getHasDeletionVectors());
             }
         };
+        snapshot.setFirstUnsharedBlockId(
+                Branches.findFirstUnsharedId(query.getView(), name, Databases.getDatabase(query.getView(), name)));
         return Response.newBuilder().setSnapshot(snapshot).build();
     }
 
