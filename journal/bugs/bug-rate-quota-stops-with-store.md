@@ -12,8 +12,13 @@ The quota was refilled by the clock of leases, which stops while writes stall, a
 
 ## Fix
 
-It uses the leader's uptime, which includes stalls. That has its own field: an independent test showed that a leader of 0.5.0 otherwise refused every commit in a rolling upgrade. Commits that waited for a paused or replaced leader still arrive as one burst, which the quota refuses above one second's worth.
+The leader's uptime, which includes stalls, was not enough: commits that waited for a paused or replaced leader arrive as one burst. So a database stores how far the clock of leases lags the time of day.
+When that lag has grown, the difference refills the bucket beyond its size, by at most 60 s and for 10 s. A wrong clock can only add that credit.
 
 ## Test
 
-`RateQuotaFaultTest`. Its case with a pause is expected to fail.
+`RateQuotaFaultTest`, and `RateQuotaTest`, which adds a failover and checks that the quota applies again.
+
+## Cost
+
+After a fault, a tenant that was idle can use that credit too.

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant commits at half of its rate quota during a fault, in virtual time. */
 class RateQuotaFaultTest {
@@ -44,7 +43,6 @@ class RateQuotaFaultTest {
     }
 
     @Test
-    @ExpectedToFail("The commits that waited for the leader arrive at once, and the quota allows a burst of one second")
     void pauseOfTheLeaderRefusesNoCommit() {
         runThroughFault(node::pause, node::resume);
     }

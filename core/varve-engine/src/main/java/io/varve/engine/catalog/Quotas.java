@@ -13,6 +13,7 @@ import io.varve.protocol.v1.RowMarks;
 import io.varve.protocol.v1.RowMove;
 import io.varve.protocol.v1.TableChange;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -22,6 +23,15 @@ import java.util.function.BooleanSupplier;
  */
 record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
     private static final long MICROS_PER_SECOND = 1_000_000;
+
+    /** A lower difference between the clocks is jitter. It still counts once it has accumulated. */
+    private static final long MIN_OUTAGE_MILLIS = 100;
+
+    /** No client waits longer by default. */
+    private static final long MAX_CREDIT_MICROS = TimeUnit.SECONDS.toMicros(60);
+
+    /** Covers the time that clients need to find the leader again. */
+    private static final long CREDIT_LIFETIME_MILLIS = 10_000;
 
     private static final long REWRITE_OVERHEAD_BYTES = 1024;
 
@@ -94,20 +104,39 @@ record Quotas(PolicyEntry policy, Request request, long relatedBytes) {
     }
 
     /** Takes a token from a bucket that holds one second of commits, or fails with {@code RATE_QUOTA_EXCEEDED}. */
-    void chargeCommit(UsageEntry.Builder usage, long nowMicros) {
+    void chargeCommit(UsageEntry.Builder usage, long shardTimeMillis, long wallTimeMillis) {
         // Compaction and the removal of marked rows are exempt, because a writer at its quota would starve them.
         if (!policy.hasMaxCommitRate() || isExempt()) {
             return;
         }
-        long quotaTimeMicros =
-                Math.max(usage.getQuotaUptimeUs(), nowMicros) + MICROS_PER_SECOND / policy.getMaxCommitRate();
+        refillBucket(usage, shardTimeMillis, wallTimeMillis);
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(shardTimeMillis);
+        long quotaTimeMicros = usage.getQuotaTimeUs() + MICROS_PER_SECOND / policy.getMaxCommitRate();
         if (quotaTimeMicros > nowMicros + MICROS_PER_SECOND) {
             throw new FailureException(
                     FailureCode.RATE_QUOTA_EXCEEDED,
                     "Database '" + request.getDatabase() + "' exceeds its quota max_commit_rate of "
                             + policy.getMaxCommitRate() + " per second");
         }
-        usage.setQuotaUptimeUs(quotaTimeMicros);
+        usage.setQuotaTimeUs(quotaTimeMicros);
+    }
+
+    /** The shard clock stops during an outage, a pause or a failover, whose commits then arrive at once. So that time refills the bucket beyond its size. */
+    private static void refillBucket(UsageEntry.Builder usage, long shardTimeMillis, long wallTimeMillis) {
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(shardTimeMillis);
+        long quotaTimeMicros = shardTimeMillis < usage.getQuotaCreditEndMs()
+                ? usage.getQuotaTimeUs()
+                : Math.max(usage.getQuotaTimeUs(), nowMicros);
+        long lagMillis = wallTimeMillis - shardTimeMillis;
+        long outageMillis = usage.hasQuotaClockLagMs() ? lagMillis - usage.getQuotaClockLagMs() : 0;
+        if (outageMillis >= MIN_OUTAGE_MILLIS) {
+            quotaTimeMicros -= TimeUnit.MILLISECONDS.toMicros(outageMillis);
+            usage.setQuotaCreditEndMs(shardTimeMillis + CREDIT_LIFETIME_MILLIS);
+        }
+        if (!usage.hasQuotaClockLagMs() || Math.abs(outageMillis) >= MIN_OUTAGE_MILLIS) {
+            usage.setQuotaClockLagMs(lagMillis);
+        }
+        usage.setQuotaTimeUs(Math.max(quotaTimeMicros, nowMicros - MAX_CREDIT_MICROS));
     }
 
     /** Rows can compress far worse without their neighbors, so only their uncompressed size bounds their copy. */

@@ -90,7 +90,8 @@ public final class Usage {
     static UsageEntry.Builder importUsage(DatabaseEntry restored, PendingImport pending) {
         UsageEntry.Builder usage = getUsage(restored).toBuilder()
                 .clearQuotaTimeUs()
-                .clearQuotaUptimeUs()
+                .clearQuotaClockLagMs()
+                .clearQuotaCreditEndMs()
                 .clearBranchCommitCount()
                 .clearWrittenBytes()
                 .clearReadBytes()
@@ -150,7 +151,8 @@ public final class Usage {
     /** Charges a commit of the branch {@code name} to the rate quota and the activity of its parent. */
     static void chargeParent(Decision decision, String name, Quotas quotas, long writtenBytes) {
         countBranchVersion(decision, name, usage -> {
-            quotas.chargeCommit(usage, decision.getLeaderUptimeMicros());
+            quotas.chargeCommit(
+                    usage, decision.getLeaseTimeMillis(), decision.getWallTime().nodeMillis());
             usage.setWrittenBytes(usage.getWrittenBytes() + writtenBytes);
         });
     }

@@ -33,16 +33,15 @@ class QuotasTest {
         assertThat(usage.getReplacedBytes()).isEqualTo(10);
     }
 
-    /** A leader of release 0.5.0 compares quota_time_us with the shard time, which is behind the uptime. */
+    /** A leader of release 0.5.0 compares quota_time_us with the shard time, which an outage does not advance. */
     @Test
-    void rateQuotaLeavesTheTimeOfEarlierLeaders() {
-        UsageEntry.Builder usage = UsageEntry.newBuilder().setQuotaTimeUs(5);
+    void rateQuotaKeepsItsTimeInShardTime() {
+        UsageEntry.Builder usage = UsageEntry.newBuilder().setQuotaTimeUs(5).setQuotaClockLagMs(0);
 
         new Quotas(PolicyEntry.newBuilder().setMaxCommitRate(10).build(), Request.getDefaultInstance(), 0)
-                .chargeCommit(usage, 30_000_000);
+                .chargeCommit(usage, 40_000, 70_000);
 
-        assertThat(usage.getQuotaTimeUs()).isEqualTo(5);
-        assertThat(usage.getQuotaUptimeUs()).isEqualTo(30_100_000);
+        assertThat(usage.getQuotaTimeUs()).isEqualTo(10_100_000);
     }
 
     private static UsageEntry.Builder readUsage(UsageEntry.Builder usage) {

@@ -201,6 +201,16 @@ final class BranchOutcomeTest extends ScenarioTestBase {
         assertThat(resolveId(parent, id).commit().map(CommitResult::undone)).contains(true);
     }
 
+    @Test
+    void offsetOfABranchWaitsForItsUndonePublication() {
+        createBranch();
+        runJob(branch, "record");
+        await(parent.newRestore(publishBranch().version() - 1).commitAsync());
+        await(branch.newCommit().advanceOffset("topic", 0, 1).commitAsync());
+
+        assertThatThrownBy(this::publishBranch).hasMessageContaining("a restore has undone its publication");
+    }
+
     private Response sendUnobservedPublication() {
         return await(sendRequest(Request.newBuilder()
                 .setRequestId(generateId().toString())

@@ -46,6 +46,7 @@ public final class MutationDetector {
             ConcurrentErasureTest.class,
             DeposedLeaderErasureTest.class,
             KeyedRequestIdTest.class,
+            TransactionIdentityTest.class,
             RetentionScenarioTest.class,
             PackScenarioTest.class,
             RedactionTest.class);
