@@ -11,7 +11,6 @@ Six bugs of release 0.5.0 were wrong rewrites of four optimizers, in DuckDB 1.5 
 | The predicate of a delete, a replacement or `filter=` | None. For an `IN` list of over 100 values, only `in_clause`, which makes it a hash join |
 | The plan that gives a predicate's ranges | None |
 | A query | The list in `Optimizers.java` and `_optimizers.py`. A new release of DuckDB adds none to it |
-| A query that joins by an `OR`, and compares no function or cast with a constant | Also `expression_rewriter`, which alone finds the equality. Without it, 200,000 by 1,000 rows took 0.5 s in place of 0.08, and the time is quadratic |
 | The plan that gives a query's filters | Those of the list that leave a readable plan |
 
 Without `in_clause`, 3,000 values took 2.4 s for a million rows.
@@ -50,4 +49,10 @@ A plan's constants must be folded before they can skip a block, and only `expres
 | The same, by 100 values | 777, 839 | 1,384, 1,792 | 1,534, 1,832 | 1,478, 3,191 |
 | The same, by 1,000 values | 1,522, 1,816 | 1,541, 2,279 | 2,151, 2,458 | 1,808, 3,252 |
 
-Arithmetic on a column, as in `id + 0 = 5`, no longer skips blocks, because the rewriter had removed it. A join by an `OR` in a query that also compares a function with a constant stays quadratic.
+Arithmetic on a column, as in `id + 0 = 5`, no longer skips blocks, because the rewriter had removed it.
+
+## Joins by `OR`
+
+Only the rewriter finds the equality within an `OR`. Without it, 200,000 by 1,000 rows took 0.5 s in place of 0.08, and the time is quadratic.
+The row "Join by `OR`" above was measured with the rewriter on for such queries, which [gave wrong rows](bugs/bug-join-by-or-enabled-wrong-rewrites.md).
+Varve now [moves the equality out of the `OR` itself](bugs/bug-join-by-or-took-quadratic-time.md).

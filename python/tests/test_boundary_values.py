@@ -351,3 +351,31 @@ def test_stored_power_of_two_never_becomes_other_text(database: varve.Database, 
 )
 def test_cast_of_power_of_two_to_text_keeps_its_value(database: varve.Database) -> None:
     assert float(database.sql("SELECT pow(2, 81)::VARCHAR").to_arrow()[0][0].as_py()) == 2**81
+
+
+@pytest.mark.parametrize("is_list", [False, True])
+def test_stored_time_never_gets_another_offset(cluster: LocalCluster, database: varve.Database, is_list: bool) -> None:
+    cluster.run_command("table", "create", database.name, "events", "id=BIGINT", "x=TIMETZ" + "[]" * is_list)
+    values = [[time] if is_list else time for time in ("12:00:00+00:19:32", "12:00:00.5-01:00:30")]
+    table = database.get_table("events")
+    table.append({"id": [0, 1], "x": values})
+
+    result = database.sql("SELECT x, row(id, x), map([id], [x]), array_value(x) FROM events ORDER BY id").to_arrow()
+    assert [tuple(row.values()) for row in result.to_pylist()] == [
+        (value, {"v1": index, "v2": value}, [(index, value)], [value]) for index, value in enumerate(values)
+    ]
+    with contextlib.suppress(ValueError):
+        assert database.sql("FROM events WHERE x::VARCHAR LIKE '%-01:30%'").to_arrow().num_rows == 0
+    with contextlib.suppress(ValueError):
+        table.delete("x::VARCHAR LIKE '%-01:30%'")
+    rows = database.get_snapshot().read_table("events", filter="x IS NOT NULL").to_arrow()
+    assert rows.sort_by("id")["x"].to_pylist() == values
+
+
+@pytest.mark.xfail(
+    duckdb.__version__.startswith("1."), strict=True, raises=AssertionError, reason="DuckDB omits the minutes"
+)
+def test_cast_of_computed_time_to_text_keeps_its_offset(database: varve.Database) -> None:
+    assert database.sql("SELECT '12:00:00+00:00:01'::TIMETZ::VARCHAR").to_arrow()[0].to_pylist() == [
+        "12:00:00+00:00:01"
+    ]

@@ -47,6 +47,11 @@ class Engines:
             table.append(self._read_texts(f"id // {BLOCK_ROW_COUNT} = {block}"))
         # The first two blocks get a marked row.
         table.upsert(self._read_texts(f"id IN (0, {BLOCK_ROW_COUNT + 1})"), ["id"])
+        # The joins of a table with a union are not rewritten.
+        del types["choice"]
+        self.reference.execute("CREATE VIEW u AS SELECT * EXCLUDE choice FROM t")
+        cluster.run_command("table", "create", database.name, "u", *map("=".join, types.items()))
+        database.get_table("u").append(self._read_texts("true").drop_columns("choice"))
 
     def generate_valid_statement(self, generate: Callable[[], str], query_format: str = "{}") -> str:
         """Passes over the statements whose operands DuckDB cannot compare."""
@@ -132,6 +137,15 @@ def test_queries_return_the_same_rows(engines: Engines, index: int) -> None:
         engines.check_query(engines.generate_valid_statement(lambda: generate_query(generator, QUERY_TEMPLATES[index])))
 
 
+@pytest.mark.parametrize("column", [name for name in COLUMNS if name != "choice"])
+def test_joins_by_disjunction_return_the_same_rows(engines: Engines, column: str) -> None:
+    equality = f"a.{column} = b.{column}"
+    engines.check_query(
+        f"SELECT a.id, b.id FROM u a LEFT JOIN u b ON {equality} OR (a.{column} IS NULL AND b.{column} IS NULL) "
+        f"UNION ALL SELECT -a.id, b.id FROM u a, u b WHERE ({equality} AND a.id > 9) OR ({equality} AND b.id < 4)"
+    )
+
+
 def test_query_returns_the_values_of_a_scan(engines: Engines) -> None:
     # The greatest values of these two have 39 digits.
     condition = "huge < 1000 AND uhuge < 1000 OR huge IS NULL"
@@ -148,12 +162,3 @@ def test_try_keeps_column_names_and_groups(engines: Engines) -> None:
         "TRY((id // $1))": [0, 1],
         "n": [5, 12],
     }
-
-
-@pytest.mark.parametrize(("operand", "has_rewriter"), [("a.day", True), ("date_trunc('hour', a.day)", False)])
-def test_rewriter_runs_only_for_join_by_disjunction(engines: Engines, operand: str, has_rewriter: bool) -> None:
-    query = (
-        "SELECT DISTINCT 'expression_rewriter' NOT IN current_setting('disabled_optimizers') FROM t a, t b "
-        f"WHERE (a.id = b.id AND {operand} = '2027-01-08') OR (a.id = b.id AND b.label = 'a')"
-    )
-    assert engines.database.sql(query).to_arrow()[0].to_pylist() == [has_rewriter]

@@ -11,13 +11,17 @@ _MISPRINTED_DOUBLES = pa.array([sign * 2.0**exponent for exponent in (81, 91, 80
 
 
 def may_misprint_doubles(plan: str) -> bool:
-    """Returns whether the statement with DuckDB's `plan` may convert a double to text."""
+    return may_misprint_type(plan, "DOUBLE")
+
+
+def may_misprint_type(plan: str, type_id: str) -> bool:
+    """Returns whether the statement with DuckDB 1's `plan` may convert a value with `type_id` to text."""
     if not IS_DUCKDB_1 or '"plans"' not in plan:
         return IS_DUCKDB_1
-    return '"DOUBLE"' in plan and any(
+    return f'"{type_id}"' in plan and any(
         (node.get("type") == "OPERATOR_CAST" or node.get("name") in ("format", "printf"))
         and contains_type(node, "VARCHAR")
-        and any(contains_type(operand, "DOUBLE") for operand in list_operands(node))
+        and any(contains_type(operand, type_id) for operand in list_operands(node))
         for node in list_plan_nodes(plan)
     )
 

@@ -8,8 +8,6 @@ from typing import Any
 
 import duckdb
 
-from varve._plan_nodes import list_operands, list_plan_nodes
-
 QUERY_OPTIMIZERS = frozenset(
     {
         "filter_pushdown",
@@ -26,7 +24,7 @@ QUERY_OPTIMIZERS = frozenset(
 )
 # DuckDB 1.5 cannot serialize the plan of a common table expression from which it has removed columns.
 QUERY_PLAN_OPTIMIZERS = QUERY_OPTIMIZERS - {"in_clause", "build_side_probe_side", "column_lifetime", "unused_columns"}
-REWRITER_OPTIMIZERS = frozenset({"expression_rewriter"})
+CONSTANT_FOLDING_OPTIMIZERS = frozenset({"expression_rewriter"})
 
 _MAX_COMPARED_VALUE_COUNT = 100
 _all_names: list[str] = []
@@ -36,18 +34,6 @@ def select_predicate_optimizers(nodes: list[dict[str, Any]]) -> Collection[str]:
     """Returns the optimizers with which the predicate with the syntax tree `nodes` selects rows."""
     lists = (node["children"][1:] for node in nodes if node.get("type") in ("COMPARE_IN", "COMPARE_NOT_IN"))
     return ("in_clause",) if any(len(values) > _MAX_COMPARED_VALUE_COUNT for values in lists) else ()
-
-
-def select_query_optimizers(plan: str) -> Collection[str]:
-    """Returns the optimizers with which the query with `plan` runs."""
-    if '"CONJUNCTION_OR"' not in plan or not ('"LOGICAL_ANY_JOIN"' in plan or '"LOGICAL_CROSS_PRODUCT"' in plan):
-        return QUERY_OPTIMIZERS
-    for node in list_plan_nodes(plan):
-        if str(node.get("type")).startswith("COMPARE_"):
-            operand_types = {operand["type"] for operand in list_operands(node)}
-            if "VALUE_CONSTANT" in operand_types and operand_types - {"VALUE_CONSTANT", "BOUND_REF"}:
-                return QUERY_OPTIMIZERS
-    return QUERY_OPTIMIZERS | REWRITER_OPTIMIZERS
 
 
 def enable_optimizers(connection: duckdb.DuckDBPyConnection, names: Collection[str]) -> None:

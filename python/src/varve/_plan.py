@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import duckdb
 
 from varve._duckdb import parse_query, quote_name
-from varve._optimizers import REWRITER_OPTIMIZERS, enable_optimizers
+from varve._optimizers import CONSTANT_FOLDING_OPTIMIZERS, enable_optimizers
 from varve._plan_nodes import Node, list_operands
 
 # That of io.varve.table.DuckDbPlan, which explains it.
@@ -87,7 +87,7 @@ def _fold_constants(connection: duckdb.DuckDBPyConnection, plan: Node) -> None:
                 pending += node.values()
     if not expressions_by_sql:
         return
-    folded = _serialize_plan(connection, f"SELECT {', '.join(expressions_by_sql)}", REWRITER_OPTIMIZERS)
+    folded = _serialize_plan(connection, f"SELECT {', '.join(expressions_by_sql)}", CONSTANT_FOLDING_OPTIMIZERS)
     constants = () if folded["error"] else folded["plans"][0].get("expressions", ())
     for expressions, constant in zip(expressions_by_sql.values(), constants, strict=False):
         for expression in expressions:

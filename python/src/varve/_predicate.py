@@ -9,7 +9,7 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
-from varve._double_text import check_printable_doubles, may_misprint_doubles
+from varve._double_text import check_printable_doubles, may_misprint_doubles, may_misprint_type
 from varve._duckdb import IS_DUCKDB_1, DuckDb, isolate_try_operators, parse_query, quote_name
 from varve._optimizers import enable_optimizers, select_predicate_optimizers
 from varve._plan import plan_query
@@ -17,6 +17,7 @@ from varve._plan_nodes import contains_type, list_operands, list_plan_nodes
 from varve._runner import Runner
 from varve._scan import TableReader
 from varve._sql_types import format_decoder, get_input_type
+from varve._time_text import ZONED_TIME_TYPE, check_printable_times
 from varve._types import cast_columns
 
 _TIME_WITH_NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9]")
@@ -35,6 +36,7 @@ class Predicate:
         self._database = DuckDb.open()
         self._table = table
         self._text = text
+        self._schema = schema
         try:
             self._prepare_statements(schema, renames)
         except BaseException:
@@ -46,6 +48,8 @@ class Predicate:
         batch = batch.select(self.columns)
         if self._prints_doubles:
             check_printable_doubles(batch)
+        if self._prints_times:
+            check_printable_times(batch, self._schema)
         rows = self._decode_rows(batch).select(self._aliases).set_alias(self._table)
         return rows.select(self._match_expression).to_arrow_table().column(0).combine_chunks()
 
@@ -83,6 +87,7 @@ class Predicate:
         connection.execute(f"DESCRIBE {query}")
         self.plan = plan_query(connection, query, (), [self._table], optimizers=())
         self._prints_doubles = may_misprint_doubles(self.plan.text)
+        self._prints_times = may_misprint_type(self.plan.text, ZONED_TIME_TYPE)
         _check_bit_order(self.plan.text)
         enable_optimizers(connection, select_predicate_optimizers(nodes))
 

@@ -9,16 +9,19 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset
 
-from varve._double_text import check_printable_doubles, may_misprint_doubles
-from varve._duckdb import DuckDb, isolate_try_operators, parse_query, quote_name
+from varve._asof_joins import exclude_null_times
+from varve._double_text import check_printable_doubles, may_misprint_doubles, may_misprint_type
+from varve._duckdb import IS_DUCKDB_1, DuckDb, isolate_try_operators, parse_query, quote_name
 from varve._iterators import ResultIterator
-from varve._optimizers import QUERY_PLAN_OPTIMIZERS, enable_optimizers, select_query_optimizers
+from varve._join_conditions import extract_equalities
+from varve._optimizers import QUERY_OPTIMIZERS, QUERY_PLAN_OPTIMIZERS, enable_optimizers
 from varve._packed import add_codes, get_compact_type, is_text_type
 from varve._parameters import check_parameter, convert_parameter
 from varve._plan import plan_query
 from varve._runner import complete_coroutine
 from varve._scan import TableReader
 from varve._sql_types import format_decoder, format_encoder, get_input_type, list_type_ids
+from varve._time_text import ZONED_TIME_TYPE, check_printable_times
 from varve._types import cast_columns
 
 # DuckDB scans the first column if it needs none. No real column has such a long name.
@@ -43,6 +46,7 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
         self._reader = reader
         self._errors = errors
         self.prints_doubles = False
+        self.prints_times = False
         fields = complete_coroutine(reader.get_schema())
         self._schema = pa.schema([_PLACEHOLDER, *(field.with_type(_get_scan_type(field.type)) for field in fields)])
 
@@ -62,6 +66,8 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
             for batch in ResultIterator(self._reader.scan_columns(names, is_compact=True)):
                 if self.prints_doubles:
                     check_printable_doubles(batch)
+                if self.prints_times:
+                    check_printable_times(batch, self._schema)
                 batch = cast_columns(batch, _get_plain_scan_type)
                 # Only a batch that was not packed needs this.
                 for index, source_type in enumerate(batch.schema.types):
@@ -131,17 +137,27 @@ class Query:
         datasets = {name: _TableDataset(reader, errors) for name, reader in readers.items()}
         for name, dataset in datasets.items():
             _create_view(connection, name, dataset)
+        text = self._text
+        if any(node.get("type") == "CONJUNCTION_OR" for node in nodes):
+            fields = [field for dataset in datasets.values() for field in dataset.schema]
+            # A query whose tree is too deep runs as it was written.
+            with contextlib.suppress(RecursionError):
+                text = extract_equalities(connection, text, fields)
+        if IS_DUCKDB_1 and any(node.get("ref_type") == "ASOF" for node in nodes):
+            text = exclude_null_times(connection, text)
         if readers:
-            plan = plan_query(connection, self._text, self._parameters, readers, QUERY_PLAN_OPTIMIZERS)
-            enable_optimizers(connection, select_query_optimizers(plan.text))
+            plan = plan_query(connection, text, self._parameters, readers, QUERY_PLAN_OPTIMIZERS)
+            enable_optimizers(connection, QUERY_OPTIMIZERS)
             prints_doubles = may_misprint_doubles(plan.text)
+            prints_times = may_misprint_type(plan.text, ZONED_TIME_TYPE)
             for name, reader in readers.items():
+                datasets[name].prints_times = prints_times
                 datasets[name].prints_doubles = prints_doubles
                 complete_coroutine(reader.apply_plan(*plan))
         try:
-            text = isolate_try_operators(self._text, nodes)
-            result = self._fetch_exact_result(connection, text)
-            if text == self._text:
+            isolated_text = isolate_try_operators(text, nodes)
+            result = self._fetch_exact_result(connection, isolated_text)
+            if isolated_text == text:
                 return result
             # A column without an alias is named after its expression.
             columns = connection.execute(f"DESCRIBE {self._text}", self._parameters).fetchall()

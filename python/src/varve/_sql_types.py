@@ -28,9 +28,13 @@ def get_input_type(source: pa.DataType) -> pa.DataType:
     return map_leaf_types(source, lambda leaf: _INPUT_TYPES.get(leaf, leaf))
 
 
+def get_type_name(column: pa.Field) -> str:
+    return str((column.metadata or {}).get(b"varve.type", b"").decode())
+
+
 def format_decoder(connection: duckdb.DuckDBPyConnection, value: str, column: pa.Field) -> str:
     """Returns the expression that gives `value`, which has the input type of `column`, the column's SQL type."""
-    type_name = (column.metadata or {}).get(b"varve.type", b"").decode()
+    type_name = get_type_name(column)
     if not _ENCODED_TYPE.search(type_name):
         return value
     types = [connection.sqltype(_ZONED_NANOSECONDS.sub(lambda match: match[1] or "TIMESTAMPTZ", type_name))]
@@ -46,7 +50,7 @@ def format_encoder(value: str, sql_type: DuckDBPyType) -> str:
     """Returns the expression whose Arrow export is that of a stored `value` of `sql_type`."""
     if not list_type_ids(sql_type) & {"union", *_RESULT_TYPES}:
         return value
-    return f"CAST({_format_unions_as_structs(value, sql_type)} AS {_get_result_type(sql_type)})"
+    return f"CAST({_format_uncastable_parts(value, sql_type)} AS {_get_result_type(sql_type)})"
 
 
 def list_type_ids(sql_type: DuckDBPyType) -> set[str]:
@@ -92,18 +96,21 @@ def _get_result_type(sql_type: DuckDBPyType) -> str:
     return _RESULT_TYPES.get(sql_type.id) or _map_children(sql_type, _get_result_type)
 
 
-def _format_unions_as_structs(value: str, sql_type: DuckDBPyType) -> str:
-    """DuckDB has no cast for this."""
-    if "union" not in list_type_ids(sql_type):
+def _format_uncastable_parts(value: str, sql_type: DuckDBPyType) -> str:
+    """DuckDB has no cast of a union to a struct, and DuckDB 1 prints the offset +01:00:30 as +01:30."""
+    if not list_type_ids(sql_type) & {"union", "time with time zone"}:
         return value
+    if sql_type.id == "time with time zone":
+        text = f"({value})::VARCHAR"
+        return rf"CASE WHEN {text}::TIMETZ = {value} THEN {text} ELSE regexp_replace({text}, ':\d\d$', ':00\0') END"
     children = _get_children(sql_type)
     if sql_type.id in ("list", "array"):
-        return f"list_transform({value}, lambda element: {_format_unions_as_structs('element', children['child'])})"
+        return f"list_transform({value}, lambda element: {_format_uncastable_parts('element', children['child'])})"
     if sql_type.id == "map":
-        entry = ", ".join(_format_unions_as_structs(f"entry.{name}", child) for name, child in children.items())
+        entry = ", ".join(_format_uncastable_parts(f"entry.{name}", child) for name, child in children.items())
         return f"map_from_entries(list_transform(map_entries({value}), lambda entry: row({entry})))"
     fields = [f"{_UNION_TAG} := enum_code(union_tag({value}))"] if sql_type.id == "union" else []
-    for name, child in children.items():
-        field = f"({value}).{quote_name(name)}"
-        fields.append(f"{quote_name(name)} := {_format_unions_as_structs(field, child)}")
+    for position, (name, child) in enumerate(children.items(), 1):
+        field = f"({value}).{quote_name(name)}" if sql_type.id == "union" else f"struct_extract_at({value}, {position})"
+        fields.append(f"{quote_name(name)} := {_format_uncastable_parts(field, child)}")
     return f"CASE WHEN {value} IS NOT NULL THEN struct_pack({', '.join(fields)}) END"

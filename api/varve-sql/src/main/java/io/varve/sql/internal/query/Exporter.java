@@ -94,7 +94,7 @@ public final class Exporter {
             SqlSession session, Snapshot snapshot, String sql, FileFormat format, Path file, boolean keepsExactText) {
         session.restrictAccess(file);
         SnapshotViews views = new SnapshotViews(session, snapshot, sql);
-        exportResult(session, sql, format, file, keepsExactText);
+        exportResult(session, views.getQuery(), format, file, keepsExactText);
         return views.getScannedBytes();
     }
 

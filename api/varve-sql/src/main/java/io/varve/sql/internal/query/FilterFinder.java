@@ -2,7 +2,6 @@ package io.varve.sql.internal.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.varve.table.ColumnRange;
 import io.varve.table.DuckDbPlan;
@@ -28,15 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class FilterFinder {
     private static final Comparator<Object> BOUND_ORDER = FilterFinder::compareBounds;
 
-    record Result(Map<String, ScanFilter> filters, JsonNode plan) {}
-
     private FilterFinder() {}
 
     /**
      * Returns the rows that {@code sql} needs of each of {@code views}, at the time of the session's transaction. The results may read
      * the keys of a join from {@code tables}, by view name. It plans with {@code optimizers}, and the caller must then enable its own.
      */
-    static Result findFilters(
+    static Map<String, ScanFilter> findFilters(
             SqlSession session,
             String sql,
             Collection<String> views,
@@ -57,14 +54,11 @@ final class FilterFinder {
             cleanup.append("DROP VIEW temp.main.%s; DROP TABLE temp.main.%s;".formatted(name, stub));
         }
         session.execute(setup.toString());
-        JsonNode tree = PlanSerializer.planQuery(session, sql, optimizers);
-        DuckDbPlan plan = new DuckDbPlan(tree.toString());
+        DuckDbPlan plan = PlanSerializer.planQuery(session, sql, optimizers);
         session.execute(cleanup.toString());
         Map<String, Supplier<TableSnapshot>> tablesByStubName = new HashMap<>();
         tables.forEach((view, table) -> tablesByStubName.put(stubNames.get(view), () -> table));
-        return new Result(
-                Map.copyOf(Maps.transformValues(stubNames, stubName -> plan.findFilter(stubName, tablesByStubName))),
-                tree);
+        return Map.copyOf(Maps.transformValues(stubNames, stubName -> plan.findFilter(stubName, tablesByStubName)));
     }
 
     /** Returns ranges that each contain all rows of {@code filter}, which {@link #findFilters} returned. */

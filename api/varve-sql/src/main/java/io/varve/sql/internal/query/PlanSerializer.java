@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.varve.table.DuckDbPlan;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,13 +31,15 @@ final class PlanSerializer {
     private PlanSerializer() {}
 
     /** Changes the enabled optimizers of {@code session}. */
-    static JsonNode planQuery(SqlSession session, String sql, Set<String> optimizers) {
+    static DuckDbPlan planQuery(SqlSession session, String sql, Set<String> optimizers) {
         JsonNode plan = serializePlan(session, sql, optimizers);
         Map<String, List<ObjectNode>> expressionsBySql = new LinkedHashMap<>();
         collectConstantExpressions(plan, expressionsBySql);
         if (!expressionsBySql.isEmpty()) {
             JsonNode constants = serializePlan(
-                            session, "SELECT " + String.join(", ", expressionsBySql.keySet()), Optimizers.REWRITER)
+                            session,
+                            "SELECT " + String.join(", ", expressionsBySql.keySet()),
+                            Optimizers.CONSTANT_FOLDING)
                     .at("/plans/0/expressions");
             int index = 0;
             for (List<ObjectNode> expressions : expressionsBySql.values()) {
@@ -48,7 +51,7 @@ final class PlanSerializer {
                 }
             }
         }
-        return plan;
+        return new DuckDbPlan(plan.toString());
     }
 
     private static JsonNode serializePlan(SqlSession session, String sql, Set<String> optimizers) {

@@ -49,7 +49,8 @@ public final class QueryRunner {
             LongConsumer scanListener) {
         session.restrictAccess();
         SnapshotViews views = new SnapshotViews(session, snapshot, sql);
-        streamResult(session, sql, parsesNested, consumer, () -> scanListener.accept(views.getScannedBytes()));
+        streamResult(
+                session, views.getQuery(), parsesNested, consumer, () -> scanListener.accept(views.getScannedBytes()));
     }
 
     /** Like {@link #runQuery}, for the rows of {@link ChangeView}. */

@@ -87,7 +87,6 @@ public final class RowPredicate implements RowMatcher {
             hasTransaction = true;
         }
         ScanFilter filter = FilterFinder.findFilters(session, filterQuery, List.of(table), Map.of(), Set.of())
-                .filters()
                 .get(table);
         Optimizers.enableOnly(session, optimizers);
         evaluationDepth++;

@@ -19,24 +19,37 @@ import java.util.stream.Collectors;
 final class SnapshotViews {
     private final Map<String, TableSnapshot> namedTables = new HashMap<>();
     private final Map<String, ScanPlanner> planners = new ConcurrentHashMap<>();
+    private final String query;
     private long earlierScannedBytes;
 
-    /** Leaves {@code session} in a transaction, in which the caller runs {@code sql} and no other query of the tables. */
+    /** Leaves {@code session} in a transaction, in which the caller runs {@link #getQuery} and no other query of the tables. */
     SnapshotViews(SqlSession session, Snapshot snapshot, String sql) {
-        createViews(session, snapshot, new ParsedQuery(session, sql));
+        ParsedQuery parsed = new ParsedQuery(session, sql);
+        createViews(session, snapshot, parsed);
+        query = parsed.hasNode("CONJUNCTION_OR")
+                ? JoinConditions.extractEqualities(
+                        session,
+                        sql,
+                        namedTables.values().stream()
+                                .map(TableSnapshot::getSchema)
+                                .toList())
+                : sql;
         Optimizers.enableOnly(session, Optimizers.QUERY);
         if (!namedTables.isEmpty()) {
             session.beginTransaction(() -> {
                 earlierScannedBytes = getScannedBytes();
                 planners.clear();
-                FilterFinder.Result result = FilterFinder.findFilters(
-                        session, sql, namedTables.keySet(), namedTables, Optimizers.QUERY_PLAN);
-                result.filters()
+                FilterFinder.findFilters(session, query, namedTables.keySet(), namedTables, Optimizers.QUERY_PLAN)
                         .forEach((name, filter) ->
                                 planners.put(name, new ScanPlanner(requireNonNull(namedTables.get(name)), filter)));
-                Optimizers.enableOnly(session, Optimizers.selectForQuery(result.plan()));
+                Optimizers.enableOnly(session, Optimizers.QUERY);
             });
         }
+    }
+
+    /** Returns the form of the constructor's {@code sql} that the views were planned for. */
+    String getQuery() {
+        return query;
     }
 
     /** Returns the stored bytes that the query has fetched so far. */

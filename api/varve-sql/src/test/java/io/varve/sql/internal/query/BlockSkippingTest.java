@@ -122,7 +122,6 @@ class BlockSkippingTest {
             String query = "SELECT id FROM t WHERE " + predicate;
             List<ColumnRange> ranges = FilterFinder.listRanges(
                     FilterFinder.findFilters(session, query, List.of("t"), Map.of(), Optimizers.QUERY_PLAN)
-                            .filters()
                             .get("t"));
             List<Long> scannedIds = Streams.stream(table.scanBlocks(ranges, List.of()))
                     .map(block -> block.getInfo().getId())

@@ -2,7 +2,6 @@ package io.varve.sql.internal.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.varve.table.ColumnRange;
 import io.varve.table.ScanFilter;
 import java.math.BigDecimal;
@@ -89,28 +88,8 @@ class FilterFinderTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            quoteCharacter = '"',
-            value = {
-                "JOIN t b ON a.id = b.id OR (a.id IS NULL AND b.id IS NULL) | true",
-                ", t b WHERE (a.id = b.id AND a.name = 'x') OR (a.id = b.id AND b.day > '2027-01-08') | true",
-                ", t b WHERE (a.id = b.id AND a.name = 'x') OR (a.id = b.id AND date_trunc('hour', b.day) > '2027-01-08') | false",
-                "JOIN t b ON a.id = b.id WHERE a.id = 1 OR b.name = 'x' | false"
-            })
-    void enablesRewriterOnlyForJoinByDisjunction(String join, boolean isEnabled) {
-        JsonNode plan = FilterFinder.findFilters(
-                        session, "FROM t a " + join, List.of("t"), Map.of(), Optimizers.QUERY_PLAN)
-                .plan();
-
-        assertThat(Optimizers.selectForQuery(plan).containsAll(Optimizers.REWRITER))
-                .isEqualTo(isEnabled);
-    }
-
     private ScanFilter findFilter(String query) {
         return FilterFinder.findFilters(session, query, List.of("t"), Map.of(), Optimizers.QUERY_PLAN)
-                .filters()
                 .get("t");
     }
 }
