@@ -48,6 +48,8 @@ class ReservedHeapTest {
     /** For classes that are loaded meanwhile, and for pooled buffers. */
     private static final long MAX_UNRESERVED_BYTES = 8 << 20;
 
+    private static final long MAX_IDLE_MEMORY_TABLE_BYTES = 64 << 10;
+
     @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
     enum Workload {
         UPSERT_OF_MANY_KEYS(fixture -> {
@@ -159,14 +161,17 @@ class ReservedHeapTest {
                     .setTimeoutMs((int) TimeUnit.MINUTES.toMillis(5))
                     .build();
             MemoryPool pool = fixture.flowControl.memoryPool();
-            long idleMemoryTableBytes = pool.getUsedBytes(Stage.MEMORY_TABLES);
+            // A checkpoint of the set-up would first add its buffers to the heap, and then free bytes of the baseline.
+            while (pool.getUsedBytes(Stage.MEMORY_TABLES) > MAX_IDLE_MEMORY_TABLE_BYTES) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+            }
             long idleBytes = measureLiveBytes();
             long maxUnreservedBytes = 0;
             CompletableFuture<Response> response = fixture.node.handle(request);
             while (!response.isDone()) {
-                long earlierBytes = countReservedBytes(pool, idleMemoryTableBytes);
+                long earlierBytes = countReservedBytes(pool);
                 long liveBytes = measureLiveBytes();
-                long laterBytes = countReservedBytes(pool, idleMemoryTableBytes);
+                long laterBytes = countReservedBytes(pool);
                 // After a release, it is unknown what was reserved during the collection.
                 if (laterBytes >= earlierBytes && !response.isDone()) {
                     maxUnreservedBytes = Math.max(maxUnreservedBytes, liveBytes - idleBytes - laterBytes);
@@ -216,12 +221,8 @@ class ReservedHeapTest {
                 .sum();
     }
 
-    /** Counts only the growth of the memory tables, whose earlier entries are part of the idle heap. */
-    private static long countReservedBytes(MemoryPool pool, long idleMemoryTableBytes) {
-        return Stream.of(Stage.values())
-                .mapToLong(stage -> Math.max(
-                        0, pool.getUsedBytes(stage) - (stage == Stage.MEMORY_TABLES ? idleMemoryTableBytes : 0)))
-                .sum();
+    private static long countReservedBytes(MemoryPool pool) {
+        return Stream.of(Stage.values()).mapToLong(pool::getUsedBytes).sum();
     }
 
     /** Returns a commit that adds {@code count} copies of the table's first block. */
