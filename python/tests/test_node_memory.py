@@ -116,6 +116,12 @@ def test_rewrites_of_large_rows(database: varve.Database) -> None:
     assert table.delete("id % 30 = 0").deleted_row_count == 8
 
 
+def test_delete_from_few_rows_of_many_columns(database: varve.Database) -> None:
+    table = database.get_table("t")
+    table.append({"id": range(10), **{f"c{index}": [0.5] * 10 for index in range(1000)}})
+    assert table.delete("id = 1").deleted_row_count == 1
+
+
 def test_scan_of_narrow_rows(database: varve.Database) -> None:
     database.get_table("t").append({"id": create_range(0, 8_000_000)})
     assert database.sql("SELECT sum(id)::BIGINT AS total FROM t").to_arrow()["total"][0].as_py() == 31_999_996_000_000

@@ -114,16 +114,18 @@ final class RowCopier implements AutoCloseable {
             target.accept(rows);
             return;
         }
-        try (VectorSchemaRoot remaining = ArrowRows.createRows(
-                schema.columns(),
-                rows.getRowCount() - omittedRows.cardinality(),
-                allocator,
-                (vector, index) -> new VectorAppender(
-                                rows.getVector(index),
-                                vector,
-                                schema.columns().get(index).type(),
-                                ArrowRows.NO_DICTIONARIES)
-                        .appendAllExcept(omittedRows))) {
+        int rowCount = rows.getRowCount() - omittedRows.cardinality();
+        try (VectorSchemaRoot remaining =
+                ArrowRows.createRows(schema.columns(), rowCount, allocator, (vector, index) -> {
+                    ColumnType type = schema.columns().get(index).type();
+                    if (!type.isNested()) {
+                        // Arrow's default is 32 KiB for each column, however few the rows.
+                        vector.setInitialCapacity(Math.max(1, rowCount));
+                        vector.allocateNew();
+                    }
+                    new VectorAppender(rows.getVector(index), vector, type, ArrowRows.NO_DICTIONARIES)
+                            .appendAllExcept(omittedRows);
+                })) {
             target.accept(remaining);
         }
     }

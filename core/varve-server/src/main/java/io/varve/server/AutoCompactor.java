@@ -37,6 +37,7 @@ import io.varve.table.ExpiredMarks;
 import io.varve.table.TableException;
 import io.varve.table.TableValidator;
 import io.varve.table.WriteOptions;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +64,7 @@ import org.slf4j.LoggerFactory;
 final class AutoCompactor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(AutoCompactor.class);
     private static final long LISTING_DELAY_SECONDS = 2;
-    private static final long STEP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
     private static final long INITIAL_STEP_BYTES = 2 * TaskClient.PAGE_BYTES;
     private static final String CLOSED_MESSAGE = "The compactor is closed";
     private static final int THREAD_COUNT = 4;
@@ -80,6 +81,7 @@ final class AutoCompactor implements AutoCloseable {
     private final Node node;
     private final FlowControl flowControl;
     private final Environment environment;
+    private final Duration stepTimeout;
     private final CompactionQueue queue = new CompactionQueue();
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
             1 + THREAD_COUNT,
@@ -97,6 +99,11 @@ final class AutoCompactor implements AutoCloseable {
     private final Map<String, Map<String, TableCursors>> cursors = new ConcurrentHashMap<>();
 
     AutoCompactor(Node node, FlowControl flowControl, Environment environment) {
+        this(node, flowControl, environment, STEP_TIMEOUT);
+    }
+
+    AutoCompactor(Node node, FlowControl flowControl, Environment environment, Duration stepTimeout) {
+        this.stepTimeout = stepTimeout;
         this.environment = environment;
         this.node = node;
         this.flowControl = flowControl;
@@ -270,18 +277,21 @@ final class AutoCompactor implements AutoCloseable {
             if (!executor.isShutdown() && !(e instanceof NotFoundException)) {
                 LOGGER.warn("Cannot compact table '{}' of database '{}': {}", table, database, e.getMessage());
             }
-            return new CompactionStep(0, 0, false);
+            // A slow store may have caused the timeout, so the table gets another step after the others.
+            boolean isTimeout =
+                    e instanceof ShedException shed && shed.getResponse().equals(QueuedWork.DEADLINE_RESPONSE);
+            return new CompactionStep(0, 0, /* hasMore= */ isTimeout);
         }
     }
 
-    /** A step that has reached its own timeout would reach it again. */
+    /** A step that has reached its own timeout may reach it again, and must not restart the pass before the later tables. */
     private static boolean isTransient(Response failure) {
         return !Failures.hasCode(failure, FailureCode.TOO_LARGE) && !failure.equals(QueuedWork.DEADLINE_RESPONSE);
     }
 
     private <T> T runTask(String database, Function<Database, T> work) {
         TenantTask task =
-                flowControl.newTask(BranchNames.getDatabase(database), QueuedWork.Lane.BULK, STEP_TIMEOUT_NANOS);
+                flowControl.newTask(BranchNames.getDatabase(database), QueuedWork.Lane.BULK, stepTimeout.toNanos());
         RequestHandler handler = request -> executor.isShutdown()
                 ? CompletableFuture.completedFuture(Failures.newResponse(FailureCode.ABORTED, CLOSED_MESSAGE))
                 : node.handle(request);

@@ -11,6 +11,9 @@ import io.varve.client.Policy;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
 import io.varve.storage.memory.MemoryObjectStore;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
@@ -18,12 +21,18 @@ import io.varve.table.CompactionStep;
 import io.varve.table.MarkedRows;
 import io.varve.table.Table;
 import io.varve.table.TableSchema;
+import io.varve.table.TableSnapshot;
 import io.varve.table.WriteOptions;
+import io.varve.testkit.InterceptedStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -185,6 +194,50 @@ class AutoCompactorTest {
             awaitMarkedBlockCount(tenant, 0);
             // The rewrites have left the tenant's quota unused.
             tenant.newCommit().addBlock("raw", new byte[1]).commit();
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    @Timeout(120)
+    void retentionAppliesMarksAfterAStepHasTimedOut() throws InterruptedException {
+        CountDownLatch readStart = new CountDownLatch(1);
+        CompletableFuture<Void> recovery = new CompletableFuture<>();
+        ObjectStore store = new InterceptedStore() {
+            @Override
+            public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+                if (!key.contains("/data/")) {
+                    return super.get(key, range);
+                }
+                readStart.countDown();
+                return recovery.thenCompose(ignored -> super.get(key, range));
+            }
+        };
+        Duration stepTimeout = Duration.ofSeconds(3);
+        try (PlanningFixture fixture = new PlanningFixture(
+                        store,
+                        NodeOptions.builder()
+                                .shardCount(1)
+                                .blockCacheBytes(0)
+                                .engineOptions(EngineOptions.DEFAULT.withInlineCommitBytes(0))
+                                .build());
+                VarveClient client = VarveClient.connect(fixture.node)) {
+            fixture.appendRows("t", 1, 200_000, row -> new SplittableRandom(row).nextLong());
+            markFirstRow(fixture.database, "t");
+            client.getPolicies().setPolicy("tenant", Policy.EMPTY.withRetention(Duration.ofDays(1)));
+            fixture.database.expireVersions(ExpiryRule.keepVersions(1));
+
+            try (AutoCompactor unused =
+                    new AutoCompactor(fixture.node, fixture.flowControl, fixture.environment, stepTimeout)) {
+                readStart.await();
+                Thread.sleep(stepTimeout.plusSeconds(1).toMillis());
+                recovery.complete(null);
+                awaitMarkedBlockCount(fixture.database, 0);
+            }
+            assertThat(TableSnapshot.open(fixture.database.getSnapshot(), "t")
+                            .computeSize()
+                            .rowCount())
+                    .isEqualTo(199_999);
         }
     }
 
