@@ -63,6 +63,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The filesystem adapter swaps with revocable claims](filesystem-adapter.md)
 - [Store failures reach the log, the metrics and the caller](store-errors.md)
 - [Checking the marker by HEAD](marker-by-head.md)
+- [One component owns each store attempt](store-attempts.md)
 
 ## Failover, placement and overload
 
@@ -103,6 +104,8 @@ Each entry records one design decision: the problem, the options with their figu
 ## Tables
 
 - [Typed tables: exact values and repeatable scans](tables-design.md)
+- [Which of DuckDB's optimizers run](duckdb-optimizers.md)
+- [One rule for the memory of table work](task-memory.md)
 - [Column types, validation and schema changes](table-types.md)
 - [How table transactions detect conflicts](table-transactions.md)
 - [Deletion vectors](deletion-vectors.md)
