@@ -1,5 +1,7 @@
 package io.varve.spark;
 
+import io.varve.client.VarveException;
+import io.varve.protocol.v1.FailureCode;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 
@@ -7,9 +9,10 @@ import java.io.UncheckedIOException;
 final class Interrupts {
     private Interrupts() {}
 
-    /** The client keeps the thread's interrupt status when it ends a call. */
+    /** The client restores the interrupt status, but Spark's thread ignores that while the interrupt of {@code stop()} has not returned. */
     static RuntimeException convertException(RuntimeException exception) {
-        if (!Thread.currentThread().isInterrupted()) {
+        boolean isAborted = exception instanceof VarveException failure && failure.getCode() == FailureCode.ABORTED;
+        if (!isAborted && !Thread.currentThread().isInterrupted()) {
             return exception;
         }
         InterruptedIOException interruption = new InterruptedIOException(exception.getMessage());
