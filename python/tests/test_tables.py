@@ -286,3 +286,10 @@ def test_fingerprint_depends_on_values_and_not_on_layout() -> None:
             -4217951290100891840,
             886092284265394115,
         ]
+
+
+@pytest.mark.xfail(strict=True, raises=varve.InvalidRequestError, reason="A shared buffer counts once toward a chunk")
+def test_large_frame_whose_columns_share_a_buffer_is_staged(database: varve.Database) -> None:
+    zeros = pa.repeat(0.0, 100_000)
+    table = database.get_table("t")
+    assert table.append(pa.table({f"c{index}": zeros for index in range(20)})).version == 1
