@@ -116,6 +116,20 @@ class StoreIdentityTest {
     }
 
     @Test
+    void fsckReportsLostFingerprintUntilAdoption() throws IOException {
+        String clusterId = readClusterId(directory);
+        List<String> fsck = List.of("fsck", "--store", directory.toUri().toString(), "--output=json");
+        Files.delete(directory.resolve("locations/fingerprint"));
+
+        assertThat(CommandResult.runCommand(fsck).assertExitCode(1).stdout().toStringUtf8())
+                .contains("locations/fingerprint", "varve store adopt");
+
+        runStoreCommand("adopt", directory).assertExitCode(0);
+        CommandResult.runCommand(fsck).assertExitCode(0);
+        assertThat(readClusterId(directory)).isEqualTo(clusterId);
+    }
+
+    @Test
     void renamedDirectoryIsAdoptedWithoutOptions() throws IOException {
         String clusterId = readClusterId(directory.resolve("original"));
         Path renamed = Files.move(directory.resolve("original"), directory.resolve("renamed"));

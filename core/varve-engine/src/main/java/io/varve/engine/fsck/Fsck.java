@@ -5,14 +5,19 @@ import io.varve.engine.identity.StoredRoots;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.log.RevisionRecord;
 import io.varve.engine.log.ShardLog;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.Priority;
 import io.varve.engine.store.ShardConcurrency;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ByteRange;
+import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -34,23 +39,25 @@ public final class Fsck {
             ClusterIdentity identity = stored.orElseThrow(() ->
                     new IllegalStateException("The store holds no Varve cluster: the object 'cluster' does not exist"));
             StoreClient client = new StoreClient(store, identity.format(), environment);
-            return CompletableFuture.completedFuture(identity.shardCount())
-                    .thenComposeAsync(shardCount -> checkShards(client, shardCount, tableCheck), client.getEventLoop())
+            return CompletableFuture.completedFuture(identity)
+                    .thenComposeAsync(cluster -> checkCluster(client, cluster, tableCheck), client.getEventLoop())
                     .whenComplete((report, error) -> client.close());
         });
     }
 
-    private static CompletableFuture<FsckReport> checkShards(StoreClient store, int shardCount, TableCheck tableCheck) {
+    private static CompletableFuture<FsckReport> checkCluster(
+            StoreClient store, ClusterIdentity cluster, TableCheck tableCheck) {
         ReportBuilder report = new ReportBuilder();
         IndexCache cache = new IndexCache(INDEX_CACHE_BYTES, store.getEnvironment());
         Streams streams = new Streams(store, StreamOptions.READ_ONLY, new StoredRoots());
         return Futures.runConcurrently(
-                        IntStream.range(0, shardCount).boxed().toList(),
+                        IntStream.range(0, cluster.shardCount()).boxed().toList(),
                         ShardConcurrency.computeShardCount(),
                         shard -> checkShard(
                                 new ShardScanner(new ShardLog(store, shard), streams, cache), report, tableCheck),
                         store.getEventLoop())
                 .thenCompose(ignored -> new StreamCheck(store, report).checkStreams())
+                .thenCompose(ignored -> checkFingerprintExists(store, cluster, report))
                 .thenCompose(ignored -> store.listPages(RevisionRecord.KEY_PREFIX, page -> {
                     report.objectCount += page.entries().size();
                     report.objectBytes += page.entries().stream()
@@ -59,6 +66,22 @@ public final class Fsck {
                     return CompletableFuture.completedFuture(null);
                 }))
                 .thenApply(ignored -> report.build());
+    }
+
+    /** The fingerprint itself is not compared, because an intact copy of the store has another. */
+    private static CompletableFuture<Void> checkFingerprintExists(
+            StoreClient store, ClusterIdentity cluster, ReportBuilder report) {
+        if (cluster.footer().getIdentity().getFingerprint().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        String key = FingerprintedStore.FINGERPRINT_KEY;
+        return store.readObject(key, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
+                .thenAccept(token -> {
+                    if (token.isEmpty()) {
+                        report.addDamage(
+                                new MissingObjectException(key, "no node starts until you run 'varve store adopt'"));
+                    }
+                });
     }
 
     private static CompletableFuture<Void> checkShard(
