@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import io.varve.client.BranchOptions;
 import io.varve.client.Database;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.ChangePlan;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that sizes its pages by a task's limit has the same results with pages of a few rows. */
 class PagedWorkTest extends TransactionTestBase {
@@ -83,6 +85,27 @@ class PagedWorkTest extends TransactionTestBase {
 
         // A slow read may be sent twice, and a scan may fetch a block ahead.
         assertThat(observedRequests).filteredOn(Request::hasReadBlock).hasSizeBetween(20, 39);
+    }
+
+    @Test
+    void planOfAReplacementFetchesEachBlockAFewTimes() {
+        appendTenBlocks();
+        replaceTenBlocks(database);
+
+        assertPlanOfReplacementIsLinear();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A publication does not record its inserted blocks, so each chunk of them reads all removed blocks",
+            withExceptions = AssertionError.class)
+    void planOfAPublishedReplacementFetchesEachBlockAFewTimes() {
+        appendTenBlocks();
+        database.createBranch("staging", BranchOptions.DEFAULT);
+        replaceTenBlocks(database.getBranch("staging"));
+        database.newPublication("staging").commit();
+
+        assertPlanOfReplacementIsLinear();
     }
 
     @Test
@@ -149,6 +172,38 @@ class PagedWorkTest extends TransactionTestBase {
 
         assertThat(results).startsWith(PlanPredicate.Result.TRUE, PlanPredicate.Result.FALSE);
         assertThat(results.subList(1000, 20_000)).containsOnly(PlanPredicate.Result.UNKNOWN);
+    }
+
+    private void appendTenBlocks() {
+        IntStream.range(0, 10).forEach(index -> appendRows(database, listRows(200L * index, 200L * index + 200, 0)));
+    }
+
+    private static void replaceTenBlocks(Database target) {
+        try (TableTransaction transaction = TableTransaction.begin(target, null)) {
+            transaction.deleteRows("t", selectIds(0, 2000));
+            IntStream.range(0, 10)
+                    .forEach(index -> writeRows(
+                            transaction.newAppend("t", SCHEMA), listRows(200L * index, 200L * index + 200, 1)));
+            transaction.commit(WriteOptions.DEFAULT);
+        }
+    }
+
+    private void assertPlanOfReplacementIsLinear() {
+        PlanChanges request = PlanChanges.newBuilder()
+                .setTable("t")
+                .setFromVersion(10)
+                .setToVersion(11)
+                .build();
+
+        ChangePlan plan = new SmallMeter().runWork(() -> ChangePlanner.planChanges(observedDatabase, request));
+
+        assertThat(plan.getBlocksList().stream()
+                        .mapToInt(ChangedBlock::getRowCount)
+                        .sum())
+                .isEqualTo(4000);
+        assertThat(observedRequests.stream().filter(Request::hasReadBlock).count())
+                .as("block reads")
+                .isLessThan(100);
     }
 
     private static List<Multiset<Row>> findUnpairedRows(Database source, List<List<Long>> blockIds) {

@@ -11,6 +11,7 @@ import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.FailureCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pool is that of the smallest heap, in which one task may have 32 MiB. */
 @Timeout(60)
@@ -84,6 +86,30 @@ class TaskQueueTest {
 
         assertThat(backlog).filteredOn(CompletableFuture::isDone).hasSize(2);
         assertThat(requestGrant("neighbor", 8)).isDone();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing preempts the grant of a running task", withExceptions = CompletionException.class)
+    void longTaskDoesNotBlockALargeTaskOfAnotherOwner() {
+        CountDownLatch reserved = new CountDownLatch(1);
+        CountDownLatch neighborEnded = new CountDownLatch(1);
+        CompletableFuture<Boolean> longTask = newTask("tenant").runBlocking(0, () -> {
+            WorkMeter.reserveBytes(17 * MEBIBYTE);
+            reserved.countDown();
+            while (!Uninterruptibles.awaitUninterruptibly(neighborEnded, 10, TimeUnit.MILLISECONDS)) {
+                WorkMeter.recordWork(MEBIBYTE);
+            }
+            return true;
+        });
+        Uninterruptibles.awaitUninterruptibly(reserved);
+
+        CompletableFuture<Boolean> neighborTask = flowControl
+                .newTask("neighbor", QueuedWork.Lane.BULK, TimeUnit.SECONDS.toNanos(3))
+                .runBlocking(26 * MEBIBYTE, () -> true)
+                .whenComplete((result, error) -> neighborEnded.countDown());
+
+        assertThat(longTask.join()).isTrue();
+        assertThat(neighborTask.join()).isTrue();
     }
 
     @Test

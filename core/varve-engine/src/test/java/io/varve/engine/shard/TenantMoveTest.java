@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R88 and R89: what a read-only database and a copy answer, and which backups may update a copy. */
 class TenantMoveTest {
@@ -189,6 +190,21 @@ class TenantMoveTest {
         second.commit(change);
 
         assertThat(second.commit(second.newJob("two")).getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a drop abandons an unfinished update", withExceptions = AssertionError.class)
+    void forcedChangeMakesACopyWithAnInterruptedUpdateWritable() {
+        second.updateDatabase(first.createBackup(), DATABASE);
+        first.commit(first.newCommit("two"));
+        assertThat(second.tryUpdateDatabase(first.createBackup(), DATABASE, 2)).isFalse();
+        Request.Builder change = second.newReadOnlyChange(false);
+        change.getSetPolicyBuilder().setForce(true);
+
+        assertThat(second.execute(change).getFailure().getMessage()).isEmpty();
+
+        second.commit(second.newJob("three"));
+        assertThat(second.readLatest(DATABASE)).containsExactly("one", "three");
     }
 
     @Test
