@@ -12,7 +12,7 @@ The same gap let the attempts of ended operations [exhaust the heap](bugs/bug-ab
 
 | Part | Rule | Where |
 |---|---|---|
-| One attempt | A body of 16 KiB or more has one unanswered attempt on each key. Segments hedge to their other keys, and uploads to new names. While a body is being sent, only the prompt success of other writes justifies another copy. A read is not repeated while it receives bytes, and has at most two attempts | `StoreOperation`, `UploadKeys` |
+| One attempt | A body of 16 KiB or more has one unanswered attempt on each key. Segments hedge to their other keys, and late uploads to new names. While a body is being sent, only the prompt success of other writes justifies another copy. A read is not repeated while it receives bytes, and has at most two attempts | `StoreOperation`, `UploadKeys` |
 | Progress | A request fails after 10 s without progress, and its connection is reset. Bodies are sent in slices of 128 KiB, through a send buffer of that size. An upload's own timeout lets a running transfer finish | `ProgressTimeout`, the HTTP adapters |
 | Queues | With *n* servers, each gets 128/*n* background writes, as many other background requests, 512/*n* large writes and as many large reads. Retries hold at most half. An attempt that is still queued when its operation ends is never sent | `AttemptLimiter`, `AttemptQueue` |
 | Cancellation | A large attempt that outlives its operation is cancelled once it is stalled, usually after 0.5 s. Its memory counts until the adapter has ended it. Above 32 MiB the oldest are cancelled, and above 128 MiB no queued kind of attempt starts. Both shrink with a heap below 1 GiB | `AttemptGroup`, `RequestContext` |
@@ -48,7 +48,7 @@ After a pause of 30 s of a store of 36 MB/s, 12 nodes with commits of 4 MB drain
 - The send buffer limits one write to about 256 KiB for each round trip, which matters for a distant store. That was not measured. On loopback and a busy machine, an S3 write of 4 MiB took 4.2 to 5.1 ms instead of 3.9 to 5.2, and one of 4 KiB 0.4 to 0.6 instead of 0.5 to 0.7 (medians of three alternating runs).
 - A request that hangs delays a pack or an index file for 10 s instead of about 2. If only its reply is lost, a read settles it sooner.
 - A read that trickles is neither hedged nor timed out.
-- The hedge of an upload leaves an object for the next sweep. In `HotDatabaseTest`, 134 writes stored 126 objects, where 139 had stored 106.
+- The hedge of an upload leaves an object for the next sweep, so it [starts later](bugs/bug-upload-hedges-stored-extra-objects.md) than that of a segment.
 - A connection needs about 25 KB/s. Below that, writes time out and waste their bytes.
 - The JDK's HTTP client cannot reset a connection, so an aborted write to Azure still sends its socket's buffer.
 

@@ -74,7 +74,10 @@ final class ReadBack {
         }
         boolean isOverdue = !isVisible && startNanos - lastAttemptNanos >= delayNanos / MIN_ATTEMPT_AGE_DIVISOR;
         // With several copies under way, one of them usually takes effect soon after an early miss.
-        if (isOverdue && index + 1 >= priority.copyCount && !operation.isDone()) {
+        if (isOverdue
+                && index + 1 >= priority.copyCount
+                && !operation.isDone()
+                && !operation.isNextAttemptUploadCopy()) {
             operation.tryStartHedge();
         }
     }

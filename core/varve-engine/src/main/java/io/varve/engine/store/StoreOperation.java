@@ -190,6 +190,11 @@ abstract class StoreOperation<T> {
         return false;
     }
 
+    /** Returns whether a hedge would store an upload under a second name. That object stays until a sweep, so the hedge waits longer. */
+    final boolean isNextAttemptUploadCopy() {
+        return hasUnusedKey() && !blocksOtherWrites();
+    }
+
     final boolean hasUnansweredAttempt() {
         return countUnansweredAttempts() > 0;
     }
@@ -288,6 +293,9 @@ abstract class StoreOperation<T> {
             return;
         }
         long delayNanos = client.getHedgePolicy().getHedgeDelayNanos(requestClass, attemptCount);
+        if (isNextAttemptUploadCopy()) {
+            delayNanos = Math.max(delayNanos, client.getHedgePolicy().getPromptLatencyNanos(requestClass));
+        }
         if (delayNanos == 0) {
             startHedge();
         } else {
