@@ -63,8 +63,14 @@ public final class ClusterRestore {
                         if (marker.isEmpty()
                                 && identity.filter(cluster -> isRestoredFrom(cluster, backup))
                                         .isPresent()) {
-                            progress.recordReplay();
-                            return CompletableFuture.<Void>completedFuture(null);
+                            return Transfer.runTransfer(
+                                            new StoreClient(backupStore, head.format(), environment),
+                                            new StoreClient(
+                                                    destination, identity.get().format(), environment),
+                                            progress,
+                                            transfer -> transfer.forEachShard(
+                                                    backup.getShardCount(), ClusterRestore::requireRoot))
+                                    .thenRun(progress::recordReplay);
                         }
                         boolean isResumed =
                                 marker.isPresent() && marker.get().footer().equals(backup);
@@ -136,13 +142,18 @@ public final class ClusterRestore {
                                         .setRestoredBackupId(computeBackupId(backup))
                                         .build()
                                         .toByteString())))
-                .thenCompose(ignored -> transfer.destination()
-                        .readObject(
-                                ShardLayout.getRootKey(0), ByteRange.all(), Priority.BACKGROUND, StoredObject::token))
+                .thenCompose(ignored -> requireRoot(transfer, 0));
+    }
+
+    /** Nodes may have replaced the other restored objects, but they never delete a root. */
+    private static CompletableFuture<Void> requireRoot(Transfer transfer, int shard) {
+        String key = ShardLayout.getRootKey(shard);
+        return transfer.destination()
+                .readObject(key, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
                 .thenAccept(root -> checkState(
                         root.isPresent(),
-                        "The destination has lost the object '%s' during the run; empty it, and run the command again",
-                        ShardLayout.getRootKey(0)));
+                        "The destination has lost the object '%s'; restore into an empty store",
+                        key));
     }
 
     /** A node initializes a store with the same create, and stops at a root that has an epoch. So only one of the two continues. */

@@ -43,13 +43,25 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a backup may reuse, replace and delete in its destination. */
+@ParameterizedClass(name = "trustsDestination={0}")
+@ValueSource(booleans = {false, true})
 class BackupDestinationTest extends BackupTestBase {
     private final Map<String, Instant> creationTimesByUri = new HashMap<>();
+
+    @Parameter
+    boolean trustsDestination;
+
+    @Override
+    boolean trustsDestination() {
+        return trustsDestination;
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"/data/", "/pack/", "/index/"})
@@ -83,12 +95,8 @@ class BackupDestinationTest extends BackupTestBase {
         Set<String> earlierKeys = readObjects(backupTestbed).keySet();
         replaceTable(fixture, leader);
 
-        CompletableFuture<BackupReport> backup = Backup.createBackup(
-                fixture.connectStore(),
-                backupTestbed.connectStore("backup"),
-                scope,
-                fixture.environment,
-                newProgress());
+        CompletableFuture<BackupReport> backup =
+                startBackup(fixture, fixture.connectStore(), backupTestbed.connectStore("backup"), scope);
         loseNextObjects(backupTestbed, key -> !earlierKeys.contains(key));
 
         assertThatThrownBy(() -> fixture.environment.await(backup)).hasMessageContaining("The destination has lost");
@@ -129,8 +137,7 @@ class BackupDestinationTest extends BackupTestBase {
         objects.compareAndSwap("backup", headReader.get().token(), oldHead).join();
         String oldToken = headReader.get().token();
         ObjectStore destination = backupTestbed.connectStore("backup");
-        CompletableFuture<?> run =
-                Backup.createBackup(fixture.connectStore(), destination, "", fixture.environment, newProgress());
+        CompletableFuture<?> run = startBackup(fixture, fixture.connectStore(), destination, "");
 
         while (headReader.get().token().equals(oldToken)) {
             fixture.environment.runFor(Duration.ofNanos(100_000));
@@ -156,6 +163,24 @@ class BackupDestinationTest extends BackupTestBase {
 
         assertHealthy(new ShardFixture(7, ClusterBackupTest.OPTIONS, readObjects(destination)));
         assertThat(readObjects(destination)).doesNotContainKey("restore");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shards/", "shards/0/root"})
+    void repeatedRestoreFailsIfTheDestinationHasLostAShard(String lostPrefix) {
+        replaceTable(fixture, leader);
+        createBackup("");
+        Testbed destination = ClusterBackupTest.newTestbed(fixture);
+        Supplier<BackupReport> restore = () ->
+                fixture.environment.await(startRestore(fixture, backupTestbed, destination.connectStore("restore")));
+        restore.get();
+        restore.get();
+        loseNextObjects(destination, key -> key.startsWith(lostPrefix));
+        Set<String> keys = readObjects(destination).keySet();
+
+        assertThatThrownBy(restore::get).hasMessageContainingAll("has lost", "shards/0/root");
+
+        assertThat(readObjects(destination)).containsOnlyKeys(keys);
     }
 
     private void loseNextObjects(Testbed testbed, Predicate<String> filter) {
@@ -223,7 +248,7 @@ class BackupDestinationTest extends BackupTestBase {
         fixture.environment.await(Backup.createBackup(
                 new Source(),
                 uri,
-                new BackupOptions(adoptsBackup, /* omitsBranches= */ false, /* trustsDestination= */ true),
+                new BackupOptions(adoptsBackup, /* omitsBranches= */ false, trustsDestination),
                 backupTestbed.connectStore("backup"),
                 scope,
                 fixture.environment,
@@ -271,12 +296,8 @@ class BackupDestinationTest extends BackupTestBase {
         IntStream.range(0, copyCommitCount).forEach(index -> copyLeader.execute(copy.newCommit("rehearsal")));
         Testbed destination = copyBackup(backupTestbed, ClusterBackupTest.newTestbed(copy));
 
-        assertThatThrownBy(() -> copy.environment.await(Backup.createBackup(
-                        copy.connectStore(),
-                        destination.connectStore("backup"),
-                        scope,
-                        copy.environment,
-                        newProgress())))
+        assertThatThrownBy(() -> copy.environment.await(
+                        startBackup(copy, copy.connectStore(), destination.connectStore("backup"), scope)))
                 .hasMessageContaining("use another URI");
     }
 
@@ -332,12 +353,8 @@ class BackupDestinationTest extends BackupTestBase {
         });
         Testbed destination = copyBackup(backupTestbed, ClusterBackupTest.newTestbed(copy));
 
-        assertThatThrownBy(() -> copy.environment.await(Backup.createBackup(
-                        copy.connectStore(),
-                        destination.connectStore("backup"),
-                        scope,
-                        copy.environment,
-                        newProgress())))
+        assertThatThrownBy(() -> copy.environment.await(
+                        startBackup(copy, copy.connectStore(), destination.connectStore("backup"), scope)))
                 .hasMessageContaining("use another URI");
         assertThat(createBackup(scope).copiedObjectCount()).isPositive();
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.varve.engine.backup.Backup;
+import io.varve.engine.backup.BackupOptions;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.backup.DatabaseRestore;
 import io.varve.engine.identity.ClusterIdentity;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A shard with one database, and a store for its backup. */
 abstract class BackupTestBase {
@@ -35,12 +37,20 @@ abstract class BackupTestBase {
     }
 
     BackupReport createBackup(String scope) {
-        return fixture.environment.await(Backup.createBackup(
-                fixture.connectStore(),
-                backupTestbed.connectStore("backup"),
-                scope,
-                fixture.environment,
-                newProgress()));
+        return fixture.environment.await(
+                startBackup(fixture, fixture.connectStore(), backupTestbed.connectStore("backup"), scope));
+    }
+
+    /** Returns the {@link BackupOptions#trustsDestination} of the test's backups. */
+    boolean trustsDestination() {
+        return true;
+    }
+
+    CompletableFuture<BackupReport> startBackup(
+            ShardFixture cluster, ObjectStore source, ObjectStore destination, String scope) {
+        BackupOptions options =
+                new BackupOptions(/* adoptsBackup= */ false, /* omitsBranches= */ true, trustsDestination());
+        return Backup.createBackup(source, "", options, destination, scope, cluster.environment, newProgress());
     }
 
     DatabaseRestore.PageSender newPageSender(int maxPageCount) {

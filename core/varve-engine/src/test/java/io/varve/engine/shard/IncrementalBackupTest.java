@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupCheck;
 import io.varve.engine.backup.BackupReport;
 import io.varve.protocol.BlockCodec;
@@ -28,13 +27,25 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A later run that trusts its destination reads only what is new, and {@link BackupCheck} reads everything. */
+/** A later run reads only what is new from its source, and from a destination that it trusts. {@link BackupCheck} reads everything. */
+@ParameterizedClass(name = "trustsDestination={0}")
+@ValueSource(booleans = {false, true})
 class IncrementalBackupTest extends BackupTestBase {
     private static final int BLOCK_BYTES = 1 << 20;
+
+    @Parameter
+    boolean trustsDestination;
+
+    @Override
+    boolean trustsDestination() {
+        return trustsDestination;
+    }
 
     @ParameterizedTest
     @CsvSource({"'',true", "'',false", DATABASE + ",true", DATABASE + ",false"})
@@ -120,21 +131,17 @@ class IncrementalBackupTest extends BackupTestBase {
         }
     }
 
-    /** Runs a backup, and returns the bytes that it has read from both stores. */
+    /** Runs a backup, and returns the bytes that it has read from the source, and from the destination if that is trusted. */
     private long measureReads(String scope, boolean listsTokens) {
         AtomicLong byteCount = new AtomicLong();
         StoreConnection source = fixture.connectStore();
         StoreConnection destination = backupTestbed.connectStore("backup");
-        for (StoreConnection connection : List.of(source, destination)) {
+        for (StoreConnection connection : trustsDestination ? List.of(source, destination) : List.of(source)) {
             connection.observeReads(
                     (key, object) -> byteCount.addAndGet(object.bytes().remaining()));
         }
-        fixture.environment.await(Backup.createBackup(
-                source,
-                listsTokens ? destination : omitTokens(destination),
-                scope,
-                fixture.environment,
-                newProgress()));
+        fixture.environment.await(
+                startBackup(fixture, source, listsTokens ? destination : omitTokens(destination), scope));
         return byteCount.get();
     }
 
