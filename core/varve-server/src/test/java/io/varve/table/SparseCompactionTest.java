@@ -116,6 +116,29 @@ class SparseCompactionTest extends TransactionTestBase {
         assertThat(readRows()).isEqualTo(listRows(0, 100_000, 7));
     }
 
+    @Test
+    void stepThatExceedsThePoolRunsOnlyAlone() {
+        createTable(0);
+        appendColumns(SCHEMA, listRows(0, 50_000, 7));
+        appendColumns(SCHEMA, listRows(50_000, 100_000, 7));
+        long version = database.getSnapshot().getVersion();
+        try (SystemEnvironment environment = new SystemEnvironment("compaction-test", 1, 1)) {
+            FlowControl flowControl = new FlowControl(environment, 4 << 20);
+            MemoryPool pool = flowControl.memoryPool();
+            pool.addBytes(MemoryPool.Stage.TABLE_WORK, 1);
+            assertThatThrownBy(() -> runStep(flowControl, 1)).hasCauseInstanceOf(ShedException.class);
+            assertThat(pool.getUsedBytes(MemoryPool.Stage.TABLE_WORK)).isEqualTo(1);
+            assertThat(database.getSnapshot().getVersion()).isEqualTo(version);
+
+            pool.addBytes(MemoryPool.Stage.TABLE_WORK, -1);
+            pool.addBytes(MemoryPool.Stage.REQUESTS, 1);
+            assertThat(runStep(flowControl, 60)).isEqualTo(new CompactionStep(2, 1, false));
+            assertThat(pool.getUsedBytes(MemoryPool.Stage.TABLE_WORK)).isZero();
+            assertThat(pool.getUsedBytes(MemoryPool.Stage.REQUESTS)).isEqualTo(1);
+        }
+        assertThat(readRows()).isEqualTo(listRows(0, 100_000, 7));
+    }
+
     private CompactionStep runStep(FlowControl flowControl, int timeoutSeconds) {
         return flowControl
                 .newTask(database.getName(), QueuedWork.Lane.BULK, TimeUnit.SECONDS.toNanos(timeoutSeconds))

@@ -1,5 +1,6 @@
 package io.varve.engine.shard;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +24,7 @@ import io.varve.protocol.v1.Response;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
     private final ShardFixture fixture =
@@ -172,6 +174,24 @@ class LedgerTest {
 
         assertThat(resolved.getOutcome().getState()).isEqualTo(OutcomeReport.State.CANCELLED);
         assertFailure(fixture.startLeader().execute(commit), FailureCode.REQUEST_CANCELLED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A resolve call records the cancelled request id without its idempotency key",
+            withExceptions = AssertionError.class)
+    void idThatWasResolvedWithItsKeyReportsTheCommitOfALaterRun() {
+        Request.Builder resolve =
+                fixture.newRequest().setIdempotencyKey("job").setResolve(Resolve.getDefaultInstance());
+        long fencePosition = leader.execute(resolve).getOutcome().getLogPosition();
+        Response rerun =
+                leader.execute(fixture.newCommit("a").setIdempotencyKey("job").setLogPosition(fencePosition));
+        checkState(rerun.hasReceipt(), "The later run has failed: %s", rerun);
+
+        OutcomeReport outcome = leader.execute(resolve.clearIdempotencyKey()).getOutcome();
+
+        assertThat(outcome.getState()).isEqualTo(OutcomeReport.State.COMMITTED);
+        assertThat(outcome.getResponse().getReceipt()).isEqualTo(rerun.getReceipt());
     }
 
     private Request.Builder newConditionalCommit(long expectedVersion) {
