@@ -173,8 +173,8 @@ class BackupDestinationTest extends BackupTestBase {
         Testbed destination = ClusterBackupTest.newTestbed(fixture);
         Supplier<BackupReport> restore = () ->
                 fixture.environment.await(startRestore(fixture, backupTestbed, destination.connectStore("restore")));
-        restore.get();
-        restore.get();
+        assertThat(restore.get().copiedObjectCount()).isPositive();
+        assertThat(restore.get().copiedObjectCount()).isZero();
         loseNextObjects(destination, key -> key.startsWith(lostPrefix));
         Set<String> keys = readObjects(destination).keySet();
 
