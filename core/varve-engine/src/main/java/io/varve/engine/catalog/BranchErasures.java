@@ -83,7 +83,8 @@ final class BranchErasures {
     static void addBlockages(
             IndexView view, String name, DatabaseEntry database, ErasureScope scope, ErasureStatus.Builder status) {
         List<Branches.Item> droppedItems = listUnerasedItems(view, name, scope);
-        droppedItems.forEach(item -> addPendingPosition(status, item.createPosition()));
+        // A branch that was created after the erasure's call can have a fork version that had expired before it.
+        droppedItems.forEach(item -> addPendingPosition(status, Math.min(item.createPosition(), scope.logPosition())));
         // The branch's expiries never release what it has inherited.
         if (database.hasFork()
                 && !database.getDropped()
@@ -100,11 +101,11 @@ final class BranchErasures {
             long forkVersion =
                     Databases.getDatabase(view, item.name()).getFork().getVersion();
             boolean hasExpiredFork = !BranchNames.isBranch(name)
-                    && item.createPosition() <= scope.logPosition()
                     && forkVersion < Math.min(Retention.getHorizon(database), scope.horizon());
             if (hasExpiredFork || droppedItems.stream().anyMatch(dropped -> needsInsertions(forkVersion, dropped))) {
                 addPendingPosition(
-                        status.addBlockingBranches(BranchNames.getBranch(item.name())), item.createPosition());
+                        status.addBlockingBranches(BranchNames.getBranch(item.name())),
+                        Math.min(item.createPosition(), scope.logPosition()));
             }
         }
     }
@@ -112,7 +113,8 @@ final class BranchErasures {
     /** Returns the dropped branches for which the erasure {@code scope} of the database or branch {@code name} still waits. */
     static List<Branches.Item> listUnerasedItems(IndexView view, String name, ErasureScope scope) {
         return Branches.listItems(view, BranchNames.getDatabase(name)).stream()
-                .filter(item -> item.entry().hasDropPosition() && item.createPosition() <= scope.logPosition())
+                .filter(item -> item.entry().hasDropPosition())
+                .filter(item -> item.createPosition() <= scope.logPosition() || !BranchNames.isBranch(name))
                 .filter(item -> !BranchNames.isBranch(name) || item.name().equals(name))
                 .filter(item -> item.entry().getDropPosition() <= scope.logPosition()
                         || item.entry().getForkVersion() < scope.horizon())

@@ -9,12 +9,14 @@ import io.varve.client.BranchOptions;
 import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
 import io.varve.client.Erasure;
+import io.varve.client.RejectedException;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.v1.ColumnBounds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The values that only a dropped branch has shown leave the parent's objects too (R94). */
 final class BranchErasureTest extends ErasureTestBase {
@@ -137,6 +139,44 @@ final class BranchErasureTest extends ErasureTestBase {
 
         assertErased(earlier);
         assertThat(await(startErasure(database).isCompleteAsync())).isFalse();
+    }
+
+    @Test
+    void laterBranchOfAnExpiredVersionBlocksAnErasure() {
+        appendBlock(database, SECRET);
+        long forkVersion = await(database.getSnapshotAsync()).getVersion();
+        createBranch(BRANCH);
+        await(database.newCommit().truncateTable(TABLE).commitAsync());
+        expireVersions();
+        Erasure erasure = startErasure(database);
+        await(database.createBranchAsync("second", BranchOptions.DEFAULT.withForkVersion(forkVersion)));
+        dropBranch(BRANCH);
+
+        runSeconds(ERASURE_SECONDS);
+        assertThat(await(erasure.isCompleteAsync())).isFalse();
+        dropBranch("second");
+        assertThat(await(erasure.isCompleteAsync())).isFalse();
+        assertErased(erasure);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The drop erases the bounds of the published keys, so they conflict with every key",
+            withExceptions = RejectedException.class)
+    void branchFromBeforeADroppedPublicationPublishesAnotherKey() {
+        appendBlock(database, "first");
+        long forkVersion = await(database.getSnapshotAsync()).getVersion();
+        createBranch(BRANCH);
+        insertKey(branch, "a");
+        publishBranch(BRANCH);
+        dropBranch(BRANCH);
+        runSeconds(ERASURE_SECONDS);
+
+        await(database.createBranchAsync("second", BranchOptions.DEFAULT.withForkVersion(forkVersion)));
+        insertKey(database.getBranch("second"), "z");
+        publishBranch("second");
+
+        assertThat(listBlocks(database)).hasSize(3);
     }
 
     private void createBranch(String name) {
