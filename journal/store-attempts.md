@@ -59,3 +59,27 @@ After a pause of 30 s of a store of 36 MB/s, 12 nodes with commits of 4 MB drain
 - **Taking a write as sent with its last slice.** The socket's buffer then needed seconds, which looked like a stall. An attempt that was once seen to be slow now stays so.
 - **Trusting "prompt" writes of any age.** When the whole store slowed down, the median rose, the next slow write counted as prompt, and all uploads rotated to new keys. A rotation now needs an attempt that is overdue by the current median.
 - **A wrong guess:** that cancellation would leave a slow server with few bodies. The proxy above notices a reset only when it next reads, and had up to 650. A cancelled attempt frees its permit, so the queues do not bound that. The server's bytes still stay below its usual load.
+
+## Under a calm load
+
+Release 0.5.0 (19d25bf5) and 7694314a alternated three times on an otherwise idle 32-core AMD EPYC virtual machine. The newer build also [verifies every block](bugs/bug-unauthenticated-blocks-trusted.md), and has other fixes. These runs do not separate the changes.
+They precede 75078310, which changed when an upload is hedged.
+
+```sh
+bin/varve bench fleet --block-size 65536 --rate 8000 --duration 30s
+bin/varve bench fleet --block-size 4000000 --rate 100 --warmup 12s --duration 20s
+```
+
+| Range of the runs | 64 KiB, 0.5.0 (two runs) | 64 KiB, 7694314a | 4 MB, 0.5.0 | 4 MB, 7694314a |
+|---|---|---|---|---|
+| Commit p50, ms | 67.2 to 67.3 | 67.5 to 67.8 | 196 to 201 | 194 to 196 |
+| Commit p99, ms | 104 to 108 | 104 to 109 | 302 to 311 | 300 to 302 |
+| p99 of one store write, ms | 103 to 104 | 104 to 106 | 105 to 108 | 105 to 110 |
+| Failed or uncertain commits, violations | 0 | 0 | 0 | 0 |
+| USD per million commits | 0.966 to 0.967 | 0.955 to 0.960 | 23.6 to 23.9 | 23.5 to 24.6 |
+| Node CPU time for a commit | 582 to 604 µs | 749 to 806 µs | 27.8 to 28.4 ms | 32.5 to 36.8 ms |
+| Takeovers | 0 | 0 | 0 to 9 | 0 to 3 |
+
+The median CPU time rose by 29% for 64 KiB and by 24% for 4 MB. Commit p99 did not rise beyond the spread of the runs.
+
+The first run of 0.5.0 with 64 KiB has no figures: a timeout of 110 s ended it during verification. In that round, which includes its run with 4 MB, the machine's CPUs waited 150 s for their host, against 2 to 15 s in the others.
