@@ -12,7 +12,7 @@ The copy allocated Arrow's default of 32 KiB for each column, and a task can no 
 
 ## Fix
 
-The copy's flat columns are sized for their rows.
+The copy's flat columns are sized for their rows. A retention's rewrite of such a table still needs too much, and has a test that is expected to fail.
 
 ## Test
 

@@ -213,3 +213,16 @@ def test_automatic_compaction(small_cluster: LocalCluster, database: varve.Datab
         assert time.monotonic() < deadline
         time.sleep(0.5)
     assert (count_rows(database, "wide"), count_rows(database, "sorted")) == (10_002, 2_000_001)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The rewrite needs 33 MiB for 1,000 columns")
+def test_retention_rewrites_few_rows_of_many_columns(small_cluster: LocalCluster, database: varve.Database) -> None:
+    rows = pa.table({"id": range(400), **{f"c{index}": create_random_values(400) for index in range(1000)}})
+    table = database.get_table("t")
+    [marked_id] = table.append(rows).block_ids
+    table.upsert(rows.slice(1, 1), key=["id"])
+    small_cluster.run_command("policy", "set", database.name, "--retain", "3s")
+    deadline = time.monotonic() + 30
+    while marked_id in {block.id for block in database.get_snapshot().list_blocks("t")}:
+        assert time.monotonic() < deadline
+        time.sleep(0.5)
